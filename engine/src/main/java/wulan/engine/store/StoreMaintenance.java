@@ -435,7 +435,7 @@ final class StoreMaintenance implements Closeable {
         scheduleCompaction(getMaxTailDocCount());
       } else if (idleCheckPending && isIdle()) {
         idleCheckPending = false;
-        scheduleCompaction(limits.idleDocCount());
+        scheduleCompaction(isServedBySharedIndex() ? Integer.MAX_VALUE : limits.idleDocCount());
       } else if (mergeRequested) {
         scheduleMerge();
       }
@@ -539,7 +539,11 @@ final class StoreMaintenance implements Closeable {
 
     private boolean mergeSegments() throws IOException {
       boolean merged =
-          compactor.mergeDueSegments(getGoal(), createPacer(WorkClass.MERGE, health::ensureOpen))
+          compactor.mergeDueSegments(
+                  getGoal(),
+                  createPacer(
+                      isServedBySharedIndex() ? WorkClass.ROUTINE_MERGE : WorkClass.MERGE,
+                      health::ensureOpen))
               || compactor.mergeSegments(
                   createPacer(WorkClass.OPTIMIZATION, health::ensureOpen),
                   LossPolicy.NONE,

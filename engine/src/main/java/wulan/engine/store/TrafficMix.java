@@ -19,9 +19,12 @@ final class TrafficMix {
   private static final double PERIOD_WEIGHT = 0.1;
 
   /**
-   * Rewriting this many documents takes about 50 ms, which one search in 5 s repays in 20 minutes.
+   * Rewriting this many documents takes about 3 ms, which a search a minute repays in 15 minutes.
    */
-  private static final int DOCS_PER_RECENT_SEARCH = 8192;
+  private static final int DOCS_PER_RECENT_SEARCH = 512;
+
+  /** Own searches count for about a minute, so that a short burst of them starts no work. */
+  private static final double OWN_SEARCH_PERIOD_WEIGHT = 1 / 120.0;
 
   private final LongAdder ownSearchCount = new LongAdder();
   private final LongAdder searchCount = new LongAdder();
@@ -56,7 +59,7 @@ final class TrafficMix {
   @SuppressWarnings("NonAtomicVolatileUpdate") // One thread ends the periods.
   boolean endPeriod() {
     recentOwnSearchCount =
-        (1 - PERIOD_WEIGHT) * recentOwnSearchCount + ownSearchCount.sumThenReset();
+        (1 - OWN_SEARCH_PERIOD_WEIGHT) * recentOwnSearchCount + ownSearchCount.sumThenReset();
     double searches = searchCount.sumThenReset();
     double total = searches + writeCount.sumThenReset();
     if (total > 0) {

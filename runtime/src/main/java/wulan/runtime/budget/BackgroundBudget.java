@@ -24,6 +24,7 @@ public final class BackgroundBudget {
   }
 
   private static final int SLOW_SEARCHES_CPU_DIVISOR = 5;
+  private static final int ROUTINE_MERGE_CPU_FACTOR = 3;
 
   private final LongSupplier clock;
   private final PriorityBucket byteBucket = new PriorityBucket();
@@ -64,7 +65,10 @@ public final class BackgroundBudget {
     if (isLimited(workClass)) {
       long nowNanos = clock.getAsLong();
       byteBucket.chargeUnits(nowNanos, workClass, byteCount);
-      cpuBucket.chargeUnits(nowNanos, workClass, cpuNanos);
+      cpuBucket.chargeUnits(
+          nowNanos,
+          workClass,
+          workClass == WorkClass.ROUTINE_MERGE ? ROUTINE_MERGE_CPU_FACTOR * cpuNanos : cpuNanos);
     }
   }
 

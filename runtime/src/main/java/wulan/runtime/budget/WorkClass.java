@@ -14,6 +14,11 @@ public enum WorkClass {
   TRANSFER,
   /** Work that only makes later searches faster, such as reordering a segment. */
   OPTIMIZATION,
+  /**
+   * The merges of shared indexes and their members, while they keep up with the writes. They get a
+   * third of the CPU time, because a burst at the full rate would fill a busy node's queues.
+   */
+  ROUTINE_MERGE,
   /** The periodic verification of all files. It never ends, so it gets only its minimum share. */
   SCRUB
 }

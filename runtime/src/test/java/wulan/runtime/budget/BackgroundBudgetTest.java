@@ -95,6 +95,17 @@ class BackgroundBudgetTest {
   }
 
   @Test
+  void routineMergesGetAThirdOfTheCpuTime() {
+    budget.setLimits(Traffic.SEARCHES, BYTES_PER_SECOND, 0.5);
+    nowNanos += Nanos.ofSeconds(10); // Each class collects its burst.
+    budget.chargeWork(WorkClass.ROUTINE_MERGE, 0, Nanos.ofSeconds(1));
+    nowNanos += Nanos.ofMillis(5800);
+    assertThat(budget.computeDelayNanos(WorkClass.ROUTINE_MERGE)).isPositive();
+    nowNanos += Nanos.ofMillis(400);
+    assertThat(budget.computeDelayNanos(WorkClass.ROUTINE_MERGE)).isZero();
+  }
+
+  @Test
   void raisedRateAppliesToAnExistingDebt() {
     budget.setLimits(Traffic.WRITES, 1, 1);
     budget.chargeWork(WorkClass.TRANSFER, STEP_BYTES, 0);

@@ -15,6 +15,7 @@ import org.apache.lucene.index.IndexSorter;
 import org.apache.lucene.search.SortField;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.IORunnable;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.SegmentIndex;
@@ -41,6 +42,7 @@ final class DocSorter {
   private record Candidate(String field, Ranks ranks, double benefit) {}
 
   private final List<IndexMerger.Input> inputs;
+  private final IORunnable abortCheck;
   private final List<SegmentReader> readers = new ArrayList<>();
 
   /**
@@ -53,7 +55,8 @@ final class DocSorter {
   private final List<String> sortFields = new ArrayList<>();
   private Ranks ranks;
 
-  private DocSorter(List<IndexMerger.Input> inputs) {
+  private DocSorter(List<IndexMerger.Input> inputs, IORunnable abortCheck) {
+    this.abortCheck = abortCheck;
     this.inputs = inputs;
     rootIndexes = new int[inputs.size()][];
     int count = 0;
@@ -71,8 +74,9 @@ final class DocSorter {
     ranks = new Ranks(new int[rootCount], 1);
   }
 
-  static DocOrder sortDocs(List<IndexMerger.Input> inputs, OrderGoal goal) throws IOException {
-    DocSorter sorter = new DocSorter(inputs);
+  static DocOrder sortDocs(List<IndexMerger.Input> inputs, OrderGoal goal, IORunnable abortCheck)
+      throws IOException {
+    DocSorter sorter = new DocSorter(inputs, abortCheck);
     Map<String, Float> shares =
         goal.filterShares().isEmpty() ? findInheritedShares(inputs) : goal.filterShares();
     if (goal.indexSort() != null) {
@@ -167,6 +171,7 @@ final class DocSorter {
    * number and -1 for an ordinal, as in Lucene's sorts.
    */
   private long[] readLowestValues(String field) throws IOException {
+    abortCheck.run();
     ColumnMerger values = new ColumnMerger(inputs, rootIndexes, index -> index.findColumn(field));
     long[] keys = new long[rootCount];
     if (findValuesType(field) == DocValuesType.SORTED_SET) {
@@ -174,6 +179,7 @@ final class DocSorter {
       Arrays.fill(keys, -1);
     }
     values.readFirstValues(keys);
+    abortCheck.run();
     return keys;
   }
 
@@ -194,7 +200,8 @@ final class DocSorter {
   }
 
   /** Returns the ranks by the keys so far and then by {@code next}. */
-  private Ranks refineRanks(Ranks next) {
+  private Ranks refineRanks(Ranks next) throws IOException {
+    abortCheck.run();
     if (ranks.count() == 1) {
       return next;
     }

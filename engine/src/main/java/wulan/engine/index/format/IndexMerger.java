@@ -46,7 +46,10 @@ public final class IndexMerger {
   /** The new doc ID of a deleted document. */
   public static final int DELETED = -1;
 
-  private static final int TERMS_PER_ABORT_CHECK = 256;
+  private static final int POSTINGS_PER_ABORT_CHECK = 16_384;
+
+  /** A term costs about as much as this many postings. */
+  private static final int POSTINGS_PER_TERM = 64;
 
   private static final long HEAP_BYTES_PER_DOC = 56;
   private static final long HEAP_BYTES_PER_TERM = 24;
@@ -61,7 +64,7 @@ public final class IndexMerger {
   private final ByteArrayBuffer entryChunk = new ByteArrayBuffer();
   private final ByteArrayBuffer dataChunk = new ByteArrayBuffer();
   private final byte[] normByDoc;
-  private long termCount;
+  private long uncheckedPostingCount;
 
   private IndexMerger(List<Input> inputs, OrderGoal goal, IndexOutput output, IORunnable abortCheck)
       throws IOException {
@@ -69,7 +72,7 @@ public final class IndexMerger {
     this.goal = goal;
     this.output = output;
     this.abortCheck = abortCheck;
-    order = DocSorter.sortDocs(inputs, goal);
+    order = DocSorter.sortDocs(inputs, goal, abortCheck);
     MergeArrays arrays = MergeArrays.allocateArrays(order.docCount());
     buffer = new PostingBuffer(arrays);
     columnBuffer = new ColumnBuffer(arrays);
@@ -159,7 +162,7 @@ public final class IndexMerger {
           new DictionaryWriter(output, entryChunk, merger.getMaxTermCount());
       PostingsWriter writer = new PostingsWriter(output, info, normByDoc, dictionary, dataChunk);
       for (BytesRef term = merger.advanceTerm(); term != null; term = merger.advanceTerm()) {
-        countTerm();
+        countTerm(buffer.docCount);
         if (buffer.docCount > 0) {
           writer.addTerm(term, buffer, merger);
           sharesTerms = sharesTerms && term.equals(values.advanceTerm());
@@ -179,8 +182,10 @@ public final class IndexMerger {
         info, norms, postings, writeColumn(values, selectUsage(info), valueTerms));
   }
 
-  private void countTerm() throws IOException {
-    if (++termCount % TERMS_PER_ABORT_CHECK == 0) {
+  private void countTerm(int postingCount) throws IOException {
+    uncheckedPostingCount += POSTINGS_PER_TERM + postingCount;
+    if (uncheckedPostingCount >= POSTINGS_PER_ABORT_CHECK) {
+      uncheckedPostingCount = 0;
       abortCheck.run();
     }
   }
@@ -188,7 +193,7 @@ public final class IndexMerger {
   private @Nullable DictionaryParts writeValueTerms(ColumnMerger values) throws IOException {
     DictionaryWriter dictionary = new DictionaryWriter(output, entryChunk, values.resetTerms());
     for (BytesRef term = values.advanceTerm(); term != null; term = values.advanceTerm()) {
-      countTerm();
+      countTerm(0);
       dictionary.addTerm(term);
     }
     return dictionary.finishDictionary(false);
@@ -211,6 +216,7 @@ public final class IndexMerger {
       ColumnMerger values, ColumnWriter.Usage usage, @Nullable DictionaryParts terms)
       throws IOException {
     values.readDocs(columnBuffer);
+    abortCheck.run();
     return columnBuffer.docCount == 0
         ? null
         : new ColumnWriter(output, columnBuffer, usage).writeColumn(terms);

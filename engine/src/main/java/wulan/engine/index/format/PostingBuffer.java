@@ -19,7 +19,10 @@ final class PostingBuffer implements TermScanner.PostingConsumer {
     void copyPositions(int input, int doc, PackedWriter writer) throws IOException;
   }
 
-  /** The positions of a term with more repeats than this, and than documents, are not kept. */
+  /**
+   * The positions of a term are not kept if it has more repeats than this, and over two for each
+   * document. Reading them again takes about a microsecond for each document.
+   */
   private static final int MAX_KEPT_REPEAT_COUNT = 1 << 20;
 
   /** The documents and their frequencies by rank, after {@link #sortByDoc}. */
@@ -51,7 +54,7 @@ final class PostingBuffer implements TermScanner.PostingConsumer {
   /** Empties the buffer for a term that has {@code inputRepeatCount} repeats in all inputs. */
   void startTerm(TermEntry.Options fieldOptions, long inputRepeatCount) {
     options = fieldOptions;
-    keepsPositions = inputRepeatCount <= Math.max(MAX_KEPT_REPEAT_COUNT, docs.length);
+    keepsPositions = inputRepeatCount <= Math.max(MAX_KEPT_REPEAT_COUNT, 2L * docs.length);
     docCount = 0;
     repeatListsLength = 0;
     repeatCount = 0;

@@ -121,6 +121,7 @@ final class SharedFile extends SharedSegment {
       SharedFile file =
           writer.finishFile(new byte[0], _ -> new SharedFile(node, name, failureListener));
       try {
+        abortCheck.run();
         file.trackTerms();
       } catch (IOException | RuntimeException exception) {
         file.releaseReference();

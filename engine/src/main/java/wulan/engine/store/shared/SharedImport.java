@@ -74,7 +74,9 @@ final class SharedImport implements Closeable {
           break;
         }
       }
-      batch.writeFile();
+      // Until then, most searches take several times their CPU time on the shards.
+      batch.writeFile(
+          writer.state().getServedCount() < candidates.size() ? WorkClass.URGENT : WorkClass.MERGE);
       return batch.hasServedMember;
     } catch (IOException | RuntimeException exception) {
       if (writer.state().isOpen()) {
@@ -193,10 +195,9 @@ final class SharedImport implements Closeable {
     }
   }
 
-  private void writeFile() throws IOException {
+  private void writeFile(WorkClass workClass) throws IOException {
     if (!inputs.isEmpty()) {
-      SharedFile file =
-          writer.writeFile(inputs, fileBytes, WorkClass.MERGE, this::checkNeeded).file();
+      SharedFile file = writer.writeFile(inputs, fileBytes, workClass, this::checkNeeded).file();
       writer.node().importedDocCount.add(docCount);
       installImport(List.copyOf(members), file);
       file.releaseReference();

@@ -380,7 +380,7 @@ public final class SharedIndex {
         node.smallMergePool,
         smallMergeScheduled,
         target,
-        writer -> writer.mergeSegments(WorkClass.MERGE, planner::selectSmallMerge));
+        writer -> writer.mergeSegments(WorkClass.ROUTINE_MERGE, planner::selectSmallMerge));
   }
 
   private void scheduleSmallImport(SharedState target) {
@@ -441,7 +441,7 @@ public final class SharedIndex {
       shardsByFeed.values().forEach(shard -> shard.store.evictUnsearchedIndex());
     }
     return writer.mergeSegments(
-        WorkClass.MERGE, views -> planner.selectLargeMerge(views, filterStatistics));
+        WorkClass.ROUTINE_MERGE, views -> planner.selectLargeMerge(views, filterStatistics));
   }
 
   /**

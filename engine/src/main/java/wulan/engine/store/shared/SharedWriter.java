@@ -17,6 +17,9 @@ record SharedWriter(
   /** A state with more segments shows that its merges have fallen behind the writes. */
   private static final int MAX_SEGMENT_COUNT = 24;
 
+  /** With more, routine merges get the whole background budget. */
+  private static final int MAX_ROUTINE_SEGMENT_COUNT = 10;
+
   /** Runs the merge that {@code selector} picks; returns false if it picks none. */
   boolean mergeSegments(
       WorkClass workClass, IOFunction<List<SharedView>, List<SharedView>> selector)
@@ -69,7 +72,7 @@ record SharedWriter(
     Pacer pacer =
         new Pacer(
             node.getBudget(),
-            () -> state.getSegmentCount() > MAX_SEGMENT_COUNT ? WorkClass.URGENT : workClass,
+            () -> escalateClass(workClass),
             () -> {
               state.ensureOpen();
               abortCheck.run();
@@ -84,5 +87,15 @@ record SharedWriter(
             state::reportFailure);
     pacer.chargeBytes(result.file().getSizeBytes());
     return result;
+  }
+
+  private WorkClass escalateClass(WorkClass workClass) {
+    int segmentCount = state.getSegmentCount();
+    if (segmentCount > MAX_SEGMENT_COUNT) {
+      return WorkClass.URGENT;
+    }
+    return workClass == WorkClass.ROUTINE_MERGE && segmentCount > MAX_ROUTINE_SEGMENT_COUNT
+        ? WorkClass.MERGE
+        : workClass;
   }
 }
