@@ -169,6 +169,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A reverted mapping change lifted the step limit](bugs/api/step-limit-after-a-reverted-mapping-change.md)
 - [The step limit left a text of 0.2.0 unindexed](bugs/api/step-limit-applied-to-earlier-texts.md)
 - [Stored values were compared and printed by the wrong text](bugs/api/stored-values-compared-as-text.md)
+- [Term vectors of a text that cannot be analyzed got a 500](bugs/api/term-vectors-of-an-unanalyzable-text.md)
 - [A text that ended in half an emoji was not found](bugs/api/truncated-emoji.md)
 - [A regular expression hung every copy of a shard, or left a document unindexed](bugs/api/unbounded-regular-expressions.md)
 - [Returned sources and small bodies were outside the memory budget](bugs/api/uncounted-sources-and-small-bodies.md)
@@ -378,6 +379,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A credential on a filtered alias learned excluded values](bugs/search/filtered-alias-disclosure.md)
 - [`format` was ignored on an unmapped field](bugs/search/format-of-an-unmapped-field.md)
 - [A hedge discarded a timely answer](bugs/search/hedge-discarded-a-timely-answer.md)
+- [Highlights failed on an empty prefix or an empty value](bugs/search/highlights-of-empty-texts.md)
 - [An `ids` query inside `nested` matched nothing](bugs/search/ids-inside-nested.md)
 - [Searches silently missed a document that was not fully indexed](bugs/search/incomplete-documents-fail-searches.md)
 - [One invalid value failed every search of an `_msearch`](bugs/search/invalid-value-failed-a-multi-search.md)

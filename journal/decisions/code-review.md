@@ -89,3 +89,57 @@ The second and third items come from reading, and were not reproduced.
   simulator, which would need a module of their own. Other repeated runs are signatures and option declarations.
 - Unused members were deleted. Six getters remain that only tests and the simulator call, because they show
   memory accounting, the use of the array search, and durable positions.
+
+## The review of 0.4.0
+
+A third model, which wrote none of the code, read the change since af1abdec in the order of risk. That change adds about 75,000 lines of
+main code, and the review read about a third of them. It found no defect that loses data, returns wrong hits or stops a node.
+
+| area | read | not read |
+|---|---|---|
+| lease | the module, `LeaseService`, `LeasedClusterView` | `StateApplier` |
+| writes | `replication.write`, `RequestTable`, `ReplicationGroup`, `Replica`, `VersionPolicy`, `WriteDispatch`, `ItemOrder`, `WriteAheadLog`, `SegmentReplay`, `QuorumRegister` | recovery, `InSyncTracker`, `ReindexConflictPolicy`, `jobs` |
+| storage | `engine.store.shared`, `Section` and its references, `RingCache`, `HitCache`, `StoreMaintenance`, `StoreCommitter`, `DeferredIndex`, `MemoryBudget`, `BackgroundBudget` | the index format, merges, `StoreState` |
+| threads and network | `DetachableEventLoop`, `Connection`, the relays, `HttpConnection`, `HttpExchange`, `CodecGenerator` | `Rpc`, `SearchPool` |
+| searches | scatter, retries, admission, `NodeQuery`, `SharedSearch`, `api.page`, the percolator, most of `engine.vector` | the kernel, aggregations, suggesters, analysis, the SIMD code |
+| scripts | `script.library`, `CompiledScript`, `JsonValues` | the parser and the compiler |
+| others | the S3 change, snapshot retention, `Publisher`, `EarlyMarks` | the rest of `master`, most REST handlers, `bench`, the simulator |
+
+Of the libraries' sources, only `netty-buffer` 4.2.21 was searched: its allocators never call `inEventLoop`, so a change of a loop's owner does not affect them.
+The source archives of Lucene 10.6.0 and `netty-common` could not be downloaded. The other contracts of Lucene, Netty, S3 and the JDK were judged from
+the reviewer's knowledge and from stack traces, not from their documentation.
+
+### Random requests
+
+Reading found one defect, and random requests to one node found the other five. The generators are not in the repository.
+
+| requests | check | result |
+|---|---|---|
+| 57,000 combinations of the new features, two thirds with mutated values | no 500 | [the plain highlighter beside `rank_feature`](../bugs/search/rank-feature-and-plain-highlighter.md) |
+| 710 valid random index definitions, each with documents and about 25 requests | no 500 | [three defects of highlights](../bugs/search/highlights-of-empty-texts.md), and [one of term vectors](../bugs/api/term-vectors-of-an-unanalyzable-text.md) |
+| 13,000 pages with `collapse`, `promote`, `rescore` and `hybrid` | pages by `cursor` and by `from` equal one large page | no difference |
+| 4,000 searches with and without the shared index | equal responses | 11 differed. The 8 that were examined differed first in an explanation's doc ID or order of `dis_max` clauses |
+| 9,700 generated scripts | no 500, which invalid bytecode would cause | none |
+
+The defect from reading: after a late result had replaced two others, `ShardAttemptTracker` returned their shards out of order, against the contract of `IndexShards`.
+No answer was wrong, because a node sorts its shards. `ShardAttemptTrackerTest.returnsTheShardsOfSeveralDroppedResultsInOrdinalOrder` failed before the fix.
+
+### Tests that had been loosened
+
+| test | now |
+|---|---|
+| `CancellationTest` | It covers a `match` of the default size again, on texts whose score bounds no document reaches. On the earlier, equal texts such a search now ends within four checks, so there is nothing to cancel. |
+| `DetachableEventLoopTest.hasOneOwnerThroughManyTakeovers` | It forces 20 takeovers beside the random ones, and checks that another thread runs the loop in each. |
+| `SearchCoordinatorTest.rejectsSearchesOnceTooManyWaitForReadableCopies` | "Only 429 for 900 ms" cannot hold, because `RetryPolicy` ends the wait for a copy after 749 of the 999 ms, and 957 of the 10,000 searches then get their 503. The test requires only 429 up to 749 ms, and then that every other failure is that 503, for under a tenth of the searches. It stays weaker for those 151 ms. |
+
+### Style and leftovers
+
+- Six test classes of over 600 lines are split, with the same test methods. `RandomRequests` has 694 lines and one job, and stays.
+- Now written once: the identity of seven queries (`IdentityQuery`), and the renaming of an alias. The other repeated runs that were examined are
+  constructor arguments, signatures and delegations, and the score bound of `SharedTermWeight` and `FieldStatistics`, which is in a hot loop.
+- Two unused methods and an unreachable handler are deleted. A count of each name's uses found no other member that nothing calls; about ten serve only tests.
+  The code for format version 3, such as `LegacyRevocation`, stays for the rolling upgrade.
+- The value `feedback` of `cluster.routing.recovery.throttle` keeps its name. Clusters of 0.3.0 have stored it and refuse any other, so a new name would be a second
+  one for the same mode. The budget that it selects still follows the node's traffic.
+- Not reproduced: the periodic tasks of `StoreMaintenance`, `SharedIndexes` and `ProcessRuntime` would end silently after an unchecked exception, as
+  `scheduleWithFixedDelay` specifies. No path to such an exception was found.

@@ -55,6 +55,32 @@ class TermVectorsApiTest {
   }
 
   @Test
+  void refusesAGivenDocumentOnWhichTheAnalyzerFails() {
+    cluster.sendExpecting(
+        200,
+        "PUT",
+        "/shingles",
+        """
+        {'settings': {'analysis': {
+           'filter': {'grams': {'type': 'edge_ngram', 'min_gram': 1, 'max_gram': 200}},
+           'analyzer': {'grams': {'tokenizer': 'whitespace', 'filter': ['grams']}}}},
+         'mappings': {'properties': {'title': {'type': 'search_as_you_type', 'analyzer': 'grams'}}}}""");
+    // Lucene's shingle filter keeps at most 100 tokens.
+    String source = "{'title':'" + "a".repeat(200) + " b'}";
+
+    cluster.sendExpecting(400, "PUT", "/shingles/_doc/1", source);
+    assertThat(
+            cluster
+                .sendExpecting(
+                    400,
+                    "POST",
+                    "/shingles/_termvectors?fields=title._2gram",
+                    "{'doc':" + source + "}")
+                .toString())
+        .contains("failed to analyze field [title._2gram]");
+  }
+
+  @Test
   void hasStatisticsForMoreTermsThanAQueryHasClauses() {
     String text =
         IntStream.range(0, 2500).mapToObj(index -> "w" + index).collect(Collectors.joining(" "));

@@ -99,6 +99,9 @@ public record SchemaTermVectorAnalyzer(IndexSchemas schemas) implements TermVect
           addTokens(stream);
         } catch (IOException exception) {
           throw new UncheckedIOException(exception);
+        } catch (IllegalArgumentException | IllegalStateException exception) {
+          throw WulanException.createIllegalArgument(
+              "failed to analyze field [" + field.getPath() + "]: " + exception.getMessage());
         }
         position += field.getType() == FieldType.TEXT ? field.getPositionIncrementGap() : 0;
       }

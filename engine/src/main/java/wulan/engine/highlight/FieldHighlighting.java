@@ -87,6 +87,10 @@ final class FieldHighlighting extends UnifiedHighlighter {
     scanner.setContent(content);
     try (OffsetsEnum matches = offsetStrategy.getOffsetsEnum(null, 0, content)) {
       while (matches.nextPosition() && matches.startOffset() < content.length()) {
+        if (matches.endOffset() == matches.startOffset()
+            && content.charAt(matches.startOffset()) == VALUE_SEPARATOR) {
+          continue; // The token of an empty value is in no passage.
+        }
         if (passages.isEmpty() || matches.startOffset() >= passages.getLast().getEndOffset()) {
           passages.add(scanner.createPassage(matches.startOffset()));
         }

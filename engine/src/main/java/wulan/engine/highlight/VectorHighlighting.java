@@ -68,7 +68,8 @@ final class VectorHighlighting extends SimpleFragmentsBuilder {
   }
 
   List<String> findFragments(List<String> newValues) {
-    values = newValues;
+    // Lucene's fragment builder assigns a match in an empty value to the next value, and fails.
+    values = newValues.stream().filter(value -> !value.isEmpty()).toList();
     try {
       MemoryIndex index = new MemoryIndex(true);
       List<String> paths =
@@ -96,7 +97,7 @@ final class VectorHighlighting extends SimpleFragmentsBuilder {
       TagBudget.checkMatchCount(options, phrases.getPhraseList().size());
       if (phrases.getPhraseList().isEmpty()) {
         return new FragmentFormatter(options)
-            .formatLeadingText(values.isEmpty() ? "" : values.getFirst());
+            .formatLeadingText(newValues.isEmpty() ? "" : newValues.getFirst());
       }
       boolean wholeValues = options.fragmentCount() == 0;
       FieldFragList fragments =

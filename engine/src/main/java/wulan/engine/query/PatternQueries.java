@@ -115,6 +115,7 @@ final class PatternQueries {
     Term keyed = new Term(field.getPath(), field.addKey(term));
     RewriteMethod rewrite = parseRewrite(field, prefix.rewrite());
     return rewrite == TermUnionQuery.REWRITE
+            && keyed.bytes().length > 0
             && keyed.bytes().length <= ShortPrefixQuery.MAX_PREFIX_BYTES
         ? new ShortPrefixQuery(keyed)
         : countBytes(new PrefixQuery(keyed, rewrite));

@@ -22,6 +22,7 @@ public final class ShortPrefixQuery extends MultiTermQuery {
   private final Term prefix;
   private volatile @Nullable PrefixQuery compiled;
 
+  /** {@code prefix} is not empty, because Lucene compiles no automaton that accepts every term. */
   ShortPrefixQuery(Term prefix) {
     super(prefix.field(), TermUnionQuery.REWRITE);
     this.prefix = prefix;

@@ -232,6 +232,26 @@ class MappingOptionsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"plain", "unified", "fvh"})
+  void highlightsAnEmptyPrefixBesideAnEmptyValue(String highlighter) {
+    String index = "empty-prefix-" + highlighter;
+    createIndex(
+        index,
+        """
+        {'properties': {'title':
+          {'type': 'text', 'analyzer': 'keyword', 'term_vector': 'with_positions_offsets'}}}""",
+        "{'title': ['', 'bike']}");
+    String body =
+        "{'query': {'prefix': {'title': ''}}, 'highlight': {'type': '%s', 'fields': {'title': {}}}}";
+
+    assertThat(
+            sendOk("POST", "/" + index + "/_search", body.formatted(highlighter))
+                .at("/hits/hits/0/highlight/title")
+                .toString())
+        .contains("\"<em>bike</em>\"");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"'linear': {}", "'log': {'scaling_factor': 2}"})
   void ranksByAFeatureWhoseScoresExceedOne(String function) {
     String index = "unbounded-" + Integer.toHexString(function.hashCode());
