@@ -352,6 +352,11 @@ public final class SchemaField {
     return encoding.toDouble(sortableLong);
   }
 
+  /** Returns the sortable long that is nearest to {@code value}. */
+  public long toKey(double value) {
+    return encoding.toKey(value);
+  }
+
   /** Returns a query for the documents that have a value in this leaf field. */
   public Query createExistsQuery() {
     if (key != null) {

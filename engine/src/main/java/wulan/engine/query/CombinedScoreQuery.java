@@ -43,14 +43,14 @@ public final class CombinedScoreQuery extends IdentityQuery {
   }
 
   /**
-   * @param window tells where a decay on dates or integers is high; null for any other function
+   * @param window tells for which values the function is high, or is null
    */
   record WeightedFunction(
       @Nullable Query filter,
       ScoreFunction request,
       Supplier<String> description,
       SegmentFunction values,
-      @Nullable DecayWindow window) {}
+      @Nullable ValueWindow window) {}
 
   private final Query query;
   private final ScoreCombination combination;

@@ -7,17 +7,15 @@ import wulan.engine.index.DocSet;
 import wulan.engine.index.SegmentIndex;
 import wulan.engine.index.Workspace;
 
-/**
- * The inverse of a decay on a date or integer field, which turns a lowest useful value of the
- * function into a range filter.
- */
+/** The inverse of a decay on a date or integer field. */
 record DecayWindow(
-    String field, double origin, double offset, double scale, ScoreFunction.Decay decay) {
+    String field, double origin, double offset, double scale, ScoreFunction.Decay decay)
+    implements ValueWindow {
   /** Covers the rounding of values and distances to doubles. */
   private static final double RELATIVE_MARGIN = 1e-9;
 
-  /** Removes from {@code docs} documents whose decay is below the positive {@code minValue}. */
-  void retainAtLeast(SegmentIndex index, DocSet docs, double minValue) throws IOException {
+  @Override
+  public void retainAtLeast(SegmentIndex index, DocSet docs, double minValue) throws IOException {
     Column column = index.findColumn(field);
     if (column == null) {
       return;

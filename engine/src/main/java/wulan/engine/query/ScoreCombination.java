@@ -36,6 +36,9 @@ public final class ScoreCombination {
   /** Whether this is a {@code script_score} query, whose boost multiplies its only function. */
   private final boolean isScriptScore;
 
+  /** Whether the functions are multiplied, and one of them has a {@link ValueWindow}. */
+  private final boolean hasWindows;
+
   ScoreCombination(List<WeightedFunction> functions, FunctionScore options) {
     this(functions, options, false);
   }
@@ -47,6 +50,9 @@ public final class ScoreCombination {
     boolean isSingleFunction = functions.size() == 1 && functions.getFirst().filter() == null;
     scoreMode = isSingleFunction ? ScoreFunction.ScoreMode.FIRST : options.scoreMode();
     maxFactor = computeMaxFactor();
+    hasWindows =
+        (scoreMode == ScoreFunction.ScoreMode.MULTIPLY || functions.size() == 1)
+            && functions.stream().anyMatch(function -> function.window() != null);
   }
 
   boolean isScriptScore() {
@@ -70,17 +76,12 @@ public final class ScoreCombination {
     return options;
   }
 
-  /**
-   * Each function but a field's or a script's value is from 0 to 1, and a document without any has
-   * 1.
-   */
+  /** A document without any function has 1. */
   private double computeMaxFactor() {
     double bound = 1;
     for (WeightedFunction function : functions) {
       double weight = function.request().weight();
-      if (function.request().formula() instanceof ScoreFunction.FieldValueFactor
-          || function.request().formula() instanceof ScoreFunction.ScriptValue
-          || weight < 0) {
+      if (!isBounded(function) || weight < 0) {
         return Double.POSITIVE_INFINITY;
       }
       bound =
@@ -116,26 +117,59 @@ public final class ScoreCombination {
   }
 
   /**
-   * Removes from {@code docs} documents whose decay keeps them below {@code minScore}, given that
-   * their query has at most {@code queryScore}.
+   * Removes from {@code docs} documents whose field values keep them below {@code minScore}, given
+   * that their query has at most {@code queryScore}.
    */
   public void retainCompetitive(SegmentIndex index, DocSet docs, float queryScore, float minScore)
       throws IOException {
-    boolean multiplies =
-        options.boostMode() == ScoreFunction.BoostMode.MULTIPLY
-            && (scoreMode == ScoreFunction.ScoreMode.MULTIPLY || functions.size() == 1);
-    if (!multiplies || minScore < Float.MIN_NORMAL || !(queryScore * maxFactor < Float.MAX_VALUE)) {
+    if (!hasWindows || minScore < Float.MIN_NORMAL || !(queryScore < Float.MAX_VALUE)) {
       return;
     }
-    double minDecay = minScore / (queryScore * maxFactor) * (1 - RELATIVE_MARGIN);
-    for (WeightedFunction function : functions) {
+    double score = minScore * (1 - RELATIVE_MARGIN);
+    double minFactor =
+        switch (options.boostMode()) {
+          case MULTIPLY -> score / queryScore;
+          case REPLACE -> score;
+          case SUM -> score - queryScore;
+          default -> 0;
+        };
+    for (int i = 0; i < functions.size(); i++) {
+      WeightedFunction function = functions.get(i);
       if (function.window() != null && function.filter() == null) {
-        function.window().retainAtLeast(index, docs, minDecay);
+        double minValue = minFactor / computeMaxMultiplier(i);
+        if (minValue >= Float.MIN_NORMAL && minValue < Float.MAX_VALUE) {
+          function.window().retainAtLeast(index, docs, minValue);
+        }
       }
     }
   }
 
-  /** Loads the values that the decays read of {@code docs}, with overlapping cache misses. */
+  /**
+   * Returns a bound on the product of the weights and of all functions but that at {@code
+   * functionIndex}. It is infinite if one of those can fail, which must not depend on what is
+   * skipped.
+   */
+  private double computeMaxMultiplier(int functionIndex) {
+    double bound = 1;
+    for (int i = 0; i < functions.size(); i++) {
+      WeightedFunction other = functions.get(i);
+      double weight = other.request().weight();
+      boolean isSame = i == functionIndex;
+      if (weight < 0 || (!isSame && !isBounded(other))) {
+        return Double.POSITIVE_INFINITY;
+      }
+      bound *= isSame ? weight : Math.max(1, weight);
+    }
+    return bound;
+  }
+
+  /** Each function but a field's or a script's value is from 0 to 1. */
+  private static boolean isBounded(WeightedFunction function) {
+    return !(function.request().formula() instanceof ScoreFunction.FieldValueFactor
+        || function.request().formula() instanceof ScoreFunction.ScriptValue);
+  }
+
+  /** Loads the values that the functions read of {@code docs}, with overlapping cache misses. */
   public void prefetchValues(SegmentIndex index, int[] docs, int count) throws IOException {
     for (WeightedFunction function : functions) {
       Column column =

@@ -80,7 +80,7 @@ final class ScoreFunctions {
               function,
               () -> describeFunction(function),
               values,
-              function.formula() instanceof Decay decay ? findWindow(compilation, decay) : null));
+              findWindow(compilation, function.formula())));
     }
     return new CombinedScoreQuery(query, new ScoreCombination(functions, request));
   }
@@ -297,20 +297,7 @@ final class ScoreFunctions {
   }
 
   private static double applyModifier(FieldValueFactor factor, double fieldValue) {
-    double value = fieldValue * factor.factor();
-    double result =
-        switch (factor.modifier()) {
-          case NONE -> value;
-          case LOG -> Math.log10(value);
-          case LOG1P -> Math.log10(value + 1);
-          case LOG2P -> Math.log10(value + 2);
-          case LN -> Math.log(value);
-          case LN1P -> Math.log1p(value);
-          case LN2P -> Math.log1p(value + 1);
-          case SQUARE -> value * value;
-          case SQRT -> Math.sqrt(value);
-          case RECIPROCAL -> 1 / value;
-        };
+    double result = FactorWindow.applyFactor(factor, fieldValue);
     if (result < 0) {
       throw WulanException.createIllegalArgument(
           "field value function must not produce negative scores, but got: ["
@@ -407,8 +394,17 @@ final class ScoreFunctions {
     return value -> Math.abs(field.toDouble(value) - origin);
   }
 
-  /** {@code decay} has been compiled, so it is valid. */
-  private static @Nullable DecayWindow findWindow(Compilation compilation, Decay decay) {
+  /** {@code formula} has been compiled, so it is valid. */
+  private static @Nullable ValueWindow findWindow(
+      Compilation compilation, ScoreFunction.Formula formula) {
+    if (formula instanceof FieldValueFactor factor) {
+      SchemaField field = compilation.schema.findField(factor.field());
+      return field == null ? null : FactorWindow.findWindow(field, factor);
+    }
+    return formula instanceof Decay decay ? findDecayWindow(compilation, decay) : null;
+  }
+
+  private static @Nullable DecayWindow findDecayWindow(Compilation compilation, Decay decay) {
     SchemaField field = requireNonNull(compilation.schema.findField(decay.field()));
     if (field.getType() != FieldType.DATE && !field.getType().isIntegral()) {
       return null;

@@ -52,7 +52,7 @@ class CancellationTest {
         "{'query':{'match':{'body':'red bike'}}}",
         "{'query':{'match_phrase':{'title':'red bike'}},'size':0}",
         "{'query':{'wildcard':{'code':'*x'}}}",
-        "{'query':{'function_score':{'field_value_factor':{'field':'price'}}}}",
+        "{'query':{'function_score':{'field_value_factor':{'field':'price','modifier':'reciprocal'}}}}",
         "{'sort':[{'code':{'missing':'c'}}]}",
         "{'sort':[{'price':{'mode':'avg'}}]}",
         "{'size':0,'aggs':{'a':{'terms':{'field':'code'}}}}",

@@ -80,6 +80,19 @@ class GroupExecutorTest {
         .containsExactly(1L, 0L, 2L);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"{}", "{\"price\":0}", "{\"price\":-5}"})
+  void failsOnAnInvalidFactorAmongDocumentsThatCannotCompete(String invalidSource)
+      throws IOException {
+    shard.addDocuments(
+        20_000, n -> n == 19_000 ? invalidSource : "{\"price\":%d}".formatted(20_000 - n));
+    assertThatThrownBy(
+            () ->
+                findMatches(
+                    "{'function_score':{'field_value_factor':{'field':'price','modifier':'log'}}}"))
+        .hasMessageMatching("(?s).*(Missing value|negative scores|invalid score).*");
+  }
+
   @Test
   void leavesVeryManyClausesToLucene() throws IOException {
     shard.addDocuments(50, n -> "{\"title\":\"%s\"}".formatted(listWords(n)));

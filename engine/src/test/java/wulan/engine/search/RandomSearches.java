@@ -330,6 +330,19 @@ final class RandomSearches {
     List<String> fields = new ArrayList<>();
     addField(fields, 20, "filter", generateQuery(0));
     addField(fields, 100, "weight", pickChoice(1, 1, 0.4, 3));
+    if (random.nextInt(3) == 0) {
+      String field = pickChoice("time", "time", "sizes", "price", "rating", "stock");
+      boolean isNonNegative = field.equals("time") || field.equals("sizes");
+      fields.add(
+          "\"field_value_factor\":{\"field\":\"%s\",\"missing\":7,\"factor\":%s,\"modifier\":\"%s\"}"
+              .formatted(
+                  field,
+                  pickChoice(1, 0.01, 3.5),
+                  isNonNegative
+                      ? pickChoice("none", "log1p", "log2p", "ln1p", "ln2p", "sqrt")
+                      : "square"));
+      return "{" + String.join(",", fields) + "}";
+    }
     addField(
         fields,
         80,
