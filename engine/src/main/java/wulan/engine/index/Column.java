@@ -253,6 +253,14 @@ public abstract class Column {
     return false;
   }
 
+  /**
+   * As {@link #retainRange} for {@code docs} with values and a range that overlaps the column's
+   * bounds. Returns false, and removes nothing, if testing their blocks one by one costs less.
+   */
+  protected boolean tryRetainLargeRange(DocSet docs, long min, long max) {
+    return false;
+  }
+
   /** Returns whether the inclusive range can be expected to have few of the column's values. */
   protected boolean isNarrowRange(long min, long max) {
     return true;

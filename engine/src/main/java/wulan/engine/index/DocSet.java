@@ -301,6 +301,26 @@ public final class DocSet {
     }
   }
 
+  /** As {@link #addDocs} for at least one ascending document. */
+  public void addAscendingDocs(int[] docs, int count) {
+    int listedCount = blockCount;
+    int lastBlock = listedCount > 0 ? blocks[listedCount - 1] : -1;
+    if (listedCount < 0 || docs[0] >> BLOCK_SHIFT < lastBlock) {
+      addDocs(docs, count);
+      return;
+    }
+    long[] target = words;
+    int[] listed = blocks;
+    for (int i = 0; i < count; i++) {
+      int block = docs[i] >> BLOCK_SHIFT;
+      target[block] |= 1L << docs[i];
+      listed[listedCount] = block;
+      listedCount += (lastBlock - block) >>> 31;
+      lastBlock = block;
+    }
+    blockCount = listedCount;
+  }
+
   /** Adds all documents of the blocks {@code [fromBlock, toBlock)}, which are in the span. */
   public void addBlocks(int fromBlock, int toBlock) {
     Arrays.fill(words, fromBlock, toBlock, -1L);

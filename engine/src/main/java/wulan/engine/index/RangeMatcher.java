@@ -14,6 +14,9 @@ final class RangeMatcher {
   /** Comparing the codes of fewer blocks takes about as long as a cache miss on their bounds. */
   private static final int MIN_BLOCK_COUNT_FOR_BOUNDS = 64;
 
+  /** Blocks that are further apart share no cache line of bounds, so each costs a miss. */
+  private static final int MAX_BLOCK_DISTANCE_FOR_BOUNDS = 4;
+
   /** Bounds are read for the next batch if they decided one block in this many. */
   private static final int BLOCKS_PER_DECIDED_BLOCK = 3;
 
@@ -36,6 +39,9 @@ final class RangeMatcher {
   /** Keeps the matches in {@code docs}, which all have a value. */
   void retainMatches(DocSet docs) {
     retainListed(docs);
+    if (column.tryRetainLargeRange(docs, min, max)) {
+      return;
+    }
     Workspace.Batch batch = workspace.acquireBatch();
     long[] words = docs.getShrinkableWords();
     for (int start = 0, end = docs.listBlocks(); start < end; start += DocCursor.BATCH_SIZE) {
@@ -83,6 +89,8 @@ final class RangeMatcher {
     System.arraycopy(docs.getBlocks(), start, blocks, 0, count);
     if (column.getBounds() == Column.Bounds.RANGE
         && (count >= MIN_BLOCK_COUNT_FOR_BOUNDS || !column.hasCodes())
+        && (blocks[count - 1] - blocks[0] < MAX_BLOCK_DISTANCE_FOR_BOUNDS * count
+            || !column.hasCodes())
         && remainingSkipCount-- <= 0) {
       int crossingCount = applyBounds(words, batch, count);
       boolean isUseful = (count - crossingCount) * BLOCKS_PER_DECIDED_BLOCK >= count;

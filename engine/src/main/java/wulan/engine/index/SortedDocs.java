@@ -23,4 +23,16 @@ public final class SortedDocs {
     }
     return low;
   }
+
+  /**
+   * Returns how many of the first {@code count} {@code docs} are below {@code doc}. No branch
+   * depends on them.
+   */
+  public static int countBelow(int[] docs, int count, int doc) {
+    int index = 0;
+    for (int length = count; length > 1; length -= length >>> 1) {
+      index += (length >>> 1) & ((docs[index + (length >>> 1)] - doc) >> 31);
+    }
+    return count == 0 ? 0 : index + ((docs[index] - doc) >>> 31);
+  }
 }

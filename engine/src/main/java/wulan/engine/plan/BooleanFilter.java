@@ -2,7 +2,6 @@ package wulan.engine.plan;
 
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.column.SearchSegment;
@@ -16,7 +15,10 @@ final class BooleanFilter extends Matcher {
    */
   private static final float MAX_SPARSE_SHARE = 1f / 256;
 
-  private static final Comparator<Matcher> COST_ORDER = Comparator.comparing(Matcher::getCost);
+  /** A clause that keeps more of the candidates leads no conjunction, and follows the threshold. */
+  private static final float MAX_SELECTIVE_DENSITY = 0.5f;
+
+  private static final Matcher[] NO_MATCHERS = {};
 
   private final Matcher[] required;
   private final Matcher[] optional;
@@ -38,16 +40,32 @@ final class BooleanFilter extends Matcher {
       int minimumMatchCount,
       List<Matcher> prohibited,
       boolean evaluatesAllClauses) {
-    this.required = required.toArray(new Matcher[0]);
-    Arrays.sort(this.required, COST_ORDER);
-    this.optional = optional.toArray(new Matcher[0]);
-    this.prohibited = prohibited.toArray(new Matcher[0]);
+    this.required = sortByCost(toArray(required));
+    this.optional = toArray(optional);
+    this.prohibited = toArray(prohibited);
     this.minimumMatchCount = minimumMatchCount;
     this.evaluatesAllClauses = evaluatesAllClauses;
     this.cost =
         getHighestCost(
             this.prohibited,
             getHighestCost(this.optional, getHighestCost(this.required, Cost.POSTINGS)));
+  }
+
+  private static Matcher[] toArray(List<? extends Matcher> matchers) {
+    return matchers.isEmpty() ? NO_MATCHERS : matchers.toArray(new Matcher[matchers.size()]);
+  }
+
+  /** A stable insertion sort, which is linear for the usual long list of equal costs. */
+  private static Matcher[] sortByCost(Matcher[] matchers) {
+    for (int end = 1; end < matchers.length; end++) {
+      Matcher matcher = matchers[end];
+      int index = end;
+      for (; index > 0 && matchers[index - 1].getCost().compareTo(matcher.getCost()) > 0; index--) {
+        matchers[index] = matchers[index - 1];
+      }
+      matchers[index] = matcher;
+    }
+    return matchers;
   }
 
   static BooleanFilter matchAll(List<? extends Matcher> matchers) {
@@ -118,23 +136,60 @@ final class BooleanFilter extends Matcher {
     return density;
   }
 
-  /** Swaps the required clause on postings with the lowest density to the front, and returns it. */
+  /** A sorted segment has the terms that depend on its sort keys in a small part of it. */
+  @Override
+  int findDenseBlock(PlanContext context) {
+    int block = 0;
+    float maxDensity = 0;
+    for (int i = 0; i < optional.length && minimumMatchCount > 0; i++) {
+      float density = optional[i].estimateDensity(context);
+      if (density > maxDensity) {
+        maxDensity = density;
+        block = optional[i].findDenseBlock(context);
+      }
+    }
+    for (Matcher matcher : required) {
+      block = Math.max(block, matcher.findDenseBlock(context));
+    }
+    return block;
+  }
+
+  /**
+   * Orders the required clauses on postings for the segment: the one with the lowest density comes
+   * first, and those that remove little last. Returns the first one's density, or 1 without a lead.
+   */
   private float selectLead(PlanContext context) {
     if (leadSegment == context.segment) {
       return leadDensity;
     }
     leadSegment = context.segment;
     leadDensity = 1;
-    for (int i = 0; i < required.length && required[i].getCost() == Cost.POSTINGS; i++) {
+    int end = 0;
+    while (end < required.length && required[end].getCost().compareTo(Cost.THRESHOLD) <= 0) {
+      end++;
+    }
+    int earlyCount = 0;
+    for (int i = 0; i < end; i++) {
       float density = required[i].estimateDensity(context);
-      if (density < leadDensity) {
-        Matcher lead = required[i];
-        required[i] = required[0];
-        required[0] = lead;
-        leadDensity = density;
+      boolean isEarly = density == 1 || density <= MAX_SELECTIVE_DENSITY;
+      if (required[i].getCost() == Cost.POSTINGS && isEarly) {
+        moveClause(i, density < leadDensity ? 0 : earlyCount);
+        leadDensity = Math.min(leadDensity, density);
+        earlyCount++;
+      } else if (required[i].getCost() == Cost.THRESHOLD) {
+        moveClause(i, earlyCount);
       }
     }
     return leadDensity;
+  }
+
+  /** Moves a required clause to the front, and keeps the order of the others. */
+  private void moveClause(int fromIndex, int toIndex) {
+    Matcher clause = required[fromIndex];
+    for (int index = fromIndex; index > toIndex; index--) {
+      required[index] = required[index - 1];
+    }
+    required[toIndex] = clause;
   }
 
   private boolean isDisjunction() {

@@ -53,6 +53,11 @@ abstract class CompositeScorer extends ScoringMatcher {
   }
 
   @Override
+  final int findDenseBlock(PlanContext context) {
+    return filter.findDenseBlock(context);
+  }
+
+  @Override
   final float estimateDensity(PlanContext context) {
     return filter.estimateDensity(context);
   }

@@ -52,6 +52,11 @@ final class FunctionScorer extends ScoringMatcher {
   }
 
   @Override
+  int findDenseBlock(PlanContext context) {
+    return clause.findDenseBlock(context);
+  }
+
+  @Override
   float estimateDensity(PlanContext context) {
     return clause.estimateDensity(context);
   }

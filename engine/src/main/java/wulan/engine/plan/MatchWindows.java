@@ -12,16 +12,26 @@ public final class MatchWindows {
   private static final int BLOCKS_PER_LINE = 8;
 
   private final QueryPlan plan;
-  private final int end;
+  private int end;
   private int windowStart;
   private int nextStart;
 
-  /** The span of {@code span} has been narrowed by {@code plan}. */
-  MatchWindows(QueryPlan plan, DocSet span) {
+  /** The blocks before the first window, which follow the end of the span. */
+  private int skippedStart;
+
+  private final int skippedEnd;
+
+  /**
+   * The span of {@code span} has been narrowed by {@code plan}. The windows start at {@code
+   * firstBlock} if that is in the span.
+   */
+  MatchWindows(QueryPlan plan, DocSet span, int firstBlock) {
     this.plan = plan;
     windowStart = span.getStart();
-    nextStart = windowStart;
     end = span.getEnd();
+    nextStart = firstBlock < end ? Math.max(firstBlock, windowStart) : windowStart;
+    skippedStart = windowStart;
+    skippedEnd = nextStart;
   }
 
   /** Returns the length of a window whose sets stay in the processor's cache between passes. */
@@ -30,13 +40,18 @@ public final class MatchWindows {
   }
 
   public boolean hasNext() {
-    return nextStart < end;
+    return nextStart < end || skippedStart < skippedEnd;
   }
 
   /** Makes {@code docs} empty, with the next at most {@code maxLength} blocks as its span. */
   public void openNext(DocSet docs, long maxLength) throws IOException {
+    if (nextStart == end) {
+      nextStart = skippedStart;
+      end = skippedEnd;
+      skippedStart = skippedEnd;
+    }
     docs.resetSpan(nextStart, end);
-    if (nextStart > windowStart) {
+    if (nextStart != windowStart) {
       plan.narrowSpan(docs);
     }
     windowStart = docs.getStart();

@@ -44,6 +44,11 @@ abstract class Matcher {
     return 1;
   }
 
+  /** Returns the first block of a part of the segment in which the matches are dense, or 0. */
+  int findDenseBlock(PlanContext context) {
+    return 0;
+  }
+
   /** Adds to the empty {@code docs} the matches in its span, which it may narrow. */
   void findMatches(PlanContext context, DocSet docs) throws IOException {
     context.fillSpan(docs);

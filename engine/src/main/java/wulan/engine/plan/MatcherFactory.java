@@ -90,10 +90,22 @@ final class MatcherFactory {
       case BoostQuery boosted -> isReaderIndependent(boosted.getQuery());
       case CombinedScoreQuery combined -> isReaderIndependent(combined.getQuery());
       case ConstantScoreQuery constant -> isReaderIndependent(constant.getQuery());
-      case BooleanQuery bool ->
-          bool.clauses().stream().allMatch(clause -> isReaderIndependent(clause.query()));
-      case DisjunctionMaxQuery disjunction ->
-          disjunction.getDisjuncts().stream().allMatch(MatcherFactory::isReaderIndependent);
+      case BooleanQuery bool -> {
+        for (BooleanClause clause : bool.clauses()) {
+          if (!isReaderIndependent(clause.query())) {
+            yield false;
+          }
+        }
+        yield true;
+      }
+      case DisjunctionMaxQuery disjunction -> {
+        for (Query disjunct : disjunction.getDisjuncts()) {
+          if (!isReaderIndependent(disjunct)) {
+            yield false;
+          }
+        }
+        yield true;
+      }
       default -> false;
     };
   }

@@ -61,7 +61,7 @@ public final class QueryPlan {
   /** Set while {@link #retainCandidates} runs. */
   private @Nullable CandidateFilter candidateFilter;
 
-  /** Runs after the root's postings, and before its other clauses. */
+  /** Runs after the root's selective postings, and before its other clauses. */
   private final Matcher candidateClause =
       new Matcher() {
         @Override
@@ -71,10 +71,10 @@ public final class QueryPlan {
 
         @Override
         void retainMatches(PlanContext unused, DocSet docs) throws IOException {
-          context.segment.retainSearchableDocs(docs);
           if (candidateFilter != null && docs.trimSpan()) {
             candidateFilter.retainCandidates(docs);
           }
+          context.segment.retainSearchableDocs(docs);
         }
       };
 
@@ -182,10 +182,13 @@ public final class QueryPlan {
     root.narrowSpan(context, docs);
   }
 
-  /** Returns the windows of a segment's span, which can be evaluated until the next segment is. */
+  /**
+   * Returns the windows of a segment's span, which can be evaluated until the next segment is. They
+   * start where the matches are probably densest.
+   */
   public MatchWindows openWindows(int segmentIndex, DocSet docs) throws IOException {
     findSpan(segmentIndex, docs);
-    return new MatchWindows(this, docs);
+    return new MatchWindows(this, docs, root.findDenseBlock(context));
   }
 
   /** As {@link #estimateShare}, among the documents of the last segment's windows. */

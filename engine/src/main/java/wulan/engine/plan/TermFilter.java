@@ -68,6 +68,12 @@ final class TermFilter extends Matcher {
   }
 
   @Override
+  int findDenseBlock(PlanContext context) {
+    Postings postings = findPostings(context);
+    return postings == null ? 0 : postings.getFirstDoc() >> DocSet.BLOCK_SHIFT;
+  }
+
+  @Override
   void findMatches(PlanContext context, DocSet docs) {
     addAllMatches(context, docs);
   }

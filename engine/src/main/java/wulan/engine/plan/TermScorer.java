@@ -89,6 +89,11 @@ final class TermScorer extends ScoringMatcher.Leaf {
   }
 
   @Override
+  int findDenseBlock(PlanContext context) {
+    return filter.findDenseBlock(context);
+  }
+
+  @Override
   float estimateDensity(PlanContext context) {
     return filter.estimateDensity(context);
   }

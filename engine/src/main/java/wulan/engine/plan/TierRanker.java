@@ -123,7 +123,7 @@ public final class TierRanker {
       maxLength = MatchWindows.computeMaxLength(docsPerBlock);
       length = 1 + (long) (docCount / docsPerBlock);
     }
-    MatchWindows windows = new MatchWindows(plan, docs);
+    MatchWindows windows = new MatchWindows(plan, docs, 0);
     CandidatePruner pruner = new CandidatePruner(context, root, terms, lead);
     for (;
         windows.hasNext() && root.getMaxScore() >= collector.getMinCompetitiveScore();

@@ -58,8 +58,7 @@ final class BestFirstSearch {
     DocSet docs = Workspace.getCurrent().acquireSet();
     docs.resetSpan(
         hits[0] >> DocSet.BLOCK_SHIFT, (hits[hits.length - 1] >> DocSet.BLOCK_SHIFT) + 1);
-    docs.addDocs(hits, hits.length);
-    docs.listBlocks();
+    docs.addAscendingDocs(hits, hits.length);
     plan.restoreMatches(segmentIndex, docs);
     ranker.rankMatches(plan, docs, hits.length);
     Workspace.getCurrent().returnSet(docs);

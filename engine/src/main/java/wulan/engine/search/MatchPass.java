@@ -164,6 +164,9 @@ final class MatchPass {
       System.arraycopy(cursor.docs, 0, extended, length, size);
     }
     workspace.returnBatch(batch);
+    if (hits.length > 0 && extended[hits.length] < hits[hits.length - 1]) {
+      Arrays.sort(extended);
+    }
     return extended;
   }
 

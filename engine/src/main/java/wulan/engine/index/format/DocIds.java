@@ -444,7 +444,7 @@ record DocIds(int count, int firstDoc, int lastDoc, int encoding, long offset) {
     for (int rank = firstRank, doc = minDoc; rank < endRank; rank += members.length) {
       int length = Math.min(members.length, endRank - rank);
       decodeList(memory, doc, rank, length, members);
-      docs.addDocs(members, length);
+      docs.addAscendingDocs(members, length);
       doc = members[length - 1];
     }
     workspace.returnBatch(batch);

@@ -27,10 +27,17 @@ record DocRuns(long termId, int[] boundaries, long[] blockKinds) {
 
   private static final int MIN_DOCS_PER_RUN = 32;
 
+  /** The same for a term in most documents, whose short gaps narrow no span. */
+  private static final int MIN_BLOCKS_PER_GAP = 64;
+
   static DocRuns findRuns(Postings postings) {
-    int blockCount = (postings.getLastDoc() - postings.getFirstDoc()) >> DocSet.BLOCK_SHIFT;
+    int docCount = postings.getLastDoc() - postings.getFirstDoc();
+    int blocksPerRun =
+        postings.getDocFreq() > docCount / 2 ? MIN_BLOCKS_PER_GAP : MIN_BLOCKS_PER_RUN;
     int maxRunCount =
-        Math.min(postings.getDocFreq() / MIN_DOCS_PER_RUN, blockCount / MIN_BLOCKS_PER_RUN);
+        Math.min(
+            postings.getDocFreq() / MIN_DOCS_PER_RUN,
+            (docCount >> DocSet.BLOCK_SHIFT) / blocksPerRun);
     int[] docs = new int[DocCursor.BATCH_SIZE];
     int[] boundaries = {};
     int length = 0;
@@ -71,11 +78,7 @@ record DocRuns(long termId, int[] boundaries, long[] blockKinds) {
 
   /** Returns the number of boundaries up to {@code doc}, which is odd if it is in a run. */
   private int countBoundaries(int doc) {
-    int index = 0;
-    for (int length = boundaries.length; length > 1; length -= length >>> 1) {
-      index += (length >>> 1) & ~((doc - boundaries[index + (length >>> 1)]) >> 31);
-    }
-    return index + (boundaries[index] <= doc ? 1 : 0);
+    return SortedDocs.countBelow(boundaries, boundaries.length, doc + 1);
   }
 
   /**

@@ -108,6 +108,21 @@ record PackedArray(long offset, int width, int length) {
     }
   }
 
+  /** Copies {@code count} loaded elements, which are ints, from {@code from} on. */
+  void unpackInts(MemorySegment memory, int from, int count, int[] result) {
+    long bit = offset * Byte.SIZE + (long) from * width;
+    int mask = (int) ((1L << width) - 1);
+    int i = 0;
+    for (; 2 * width <= MAX_UNALIGNED_WIDTH && i + 2 <= count; i += 2, bit += 2L * width) {
+      long pair = memory.get(WORD, bit >>> 3) >>> (bit & 7);
+      result[i] = (int) pair & mask;
+      result[i + 1] = (int) (pair >>> width) & mask;
+    }
+    for (; i < count; i++, bit += width) {
+      result[i] = (int) (memory.get(WORD, bit >>> 3) >>> (bit & 7)) & mask;
+    }
+  }
+
   /** Returns the sum of the loaded elements {@code [from, to)}, which are ints. */
   int sumElements(MemorySegment memory, int from, int to) {
     if (width == 0) {

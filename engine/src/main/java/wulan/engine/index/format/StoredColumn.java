@@ -55,6 +55,7 @@ final class StoredColumn extends Column {
   private final IndexLayout.@Nullable RunParts runs;
   private final @Nullable StoredDictionary terms;
   private final @Nullable RangeBitmaps bitmaps;
+  private final @Nullable QuantileBitmaps quantiles;
 
   /** Built by the first search that needs them, with one byte for each block. */
   private volatile long @Nullable [] groupBounds;
@@ -82,6 +83,10 @@ final class StoredColumn extends Column {
                 minValue,
                 maxValue,
                 codes != null);
+    quantiles =
+        order != null && docs.count() >= QuantileBitmaps.MIN_DOC_COUNT
+            ? new QuantileBitmaps(order, values)
+            : null;
     terms = parts.terms() == null ? null : new StoredDictionary(section, parts.terms());
   }
 
@@ -342,6 +347,11 @@ final class StoredColumn extends Column {
       lowerCount += Long.bitCount(edges[i]);
     }
     return lowerCount;
+  }
+
+  @Override
+  protected boolean tryRetainLargeRange(DocSet candidates, long min, long max) {
+    return quantiles != null && quantiles.tryRetainRange(candidates, min, max);
   }
 
   @Override

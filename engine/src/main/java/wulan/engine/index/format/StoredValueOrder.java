@@ -1,6 +1,7 @@
 package wulan.engine.index.format;
 
 import java.lang.foreign.MemorySegment;
+import java.util.function.ObjIntConsumer;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.ValueOrder;
 import wulan.engine.index.Workspace;
@@ -73,8 +74,44 @@ record StoredValueOrder(
 
   @Override
   public void addDocs(int from, int to, DocSet result) {
-    int start = result.getStart();
-    int length = result.getEnd() - start;
+    visitDocs(from, to, result, result::addDocs);
+  }
+
+  /** Adds those documents of the runs {@code [from, to)} that {@code source} has. */
+  void addMembers(int from, int to, DocSet source, DocSet result) {
+    long[] words = source.getShrinkableWords();
+    visitDocs(
+        from,
+        to,
+        source,
+        (batch, count) -> {
+          int memberCount = 0;
+          for (int i = 0; i < count; i++) {
+            int doc = batch[i];
+            batch[memberCount] = doc;
+            memberCount += (int) (words[doc >> DocSet.BLOCK_SHIFT] >>> doc) & 1;
+          }
+          result.addDocs(batch, memberCount);
+        });
+  }
+
+  /** Removes the documents of the runs {@code [from, to)} from {@code result}. */
+  void removeDocs(int from, int to, DocSet result) {
+    visitDocs(
+        from,
+        to,
+        result,
+        (batch, count) -> {
+          for (int i = 0; i < count; i++) {
+            result.removeDoc(batch[i]);
+          }
+        });
+  }
+
+  /** Passes the documents of the runs {@code [from, to)} that are in the span of {@code span}. */
+  private void visitDocs(int from, int to, DocSet span, ObjIntConsumer<int[]> batchConsumer) {
+    int start = span.getStart();
+    int length = span.getEnd() - start;
     if (from >= to || length == 0) {
       return;
     }
@@ -83,16 +120,16 @@ record StoredValueOrder(
     Workspace.Batch batch = Workspace.getCurrent().acquireBatch();
     int[] members = batch.integers;
     for (int first = from * RUN_LENGTH; first < end; first += members.length) {
+      int docCount = Math.min(end - first, members.length);
+      docs.unpackInts(memory, first, docCount, members);
       int count = 0;
-      for (int index = first, limit = Math.min(end, first + members.length);
-          index < limit;
-          index++) {
-        int doc = (int) docs.getElement(memory, index);
+      for (int i = 0; i < docCount; i++) {
+        int doc = members[i];
         int distance = (doc >> DocSet.BLOCK_SHIFT) - start;
         members[count] = doc;
         count += (~distance & (distance - length)) >>> 31;
       }
-      result.addDocs(members, count);
+      batchConsumer.accept(members, count);
     }
     Workspace.getCurrent().returnBatch(batch);
   }

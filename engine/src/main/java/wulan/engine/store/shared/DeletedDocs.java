@@ -5,12 +5,13 @@ import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.FixedBitSet;
 import wulan.engine.index.BlockKernels;
 import wulan.engine.index.DocSet;
+import wulan.engine.index.SortedDocs;
 
 /**
  * The deleted documents of a shared segment, as bits and as a log in the order of their deletion. A
  * <em>position</em> is a number of deletions. Consecutive views share one copy of the bits, and
- * read the later deletions from the log. The caller excludes concurrent writes; views and {@link
- * #getLog} are thread-safe.
+ * list the later deletions. The caller excludes concurrent writes; views and {@link #getLog} are
+ * thread-safe.
  */
 final class DeletedDocs {
   /** The bits are copied once for each deletion in so many blocks, which is 2 KiB for each. */
@@ -19,22 +20,20 @@ final class DeletedDocs {
   /**
    * The first {@code position} deletions.
    *
-   * @param words the first {@code copiedCount} deletions as bits; covers the segment
-   * @param log has the other deletions, by position
+   * @param words the earlier ones as bits; covers the segment
+   * @param recentDocs the others, ascending
    */
-  record View(long[] words, int copiedCount, int[] log, int position) {
+  record View(long[] words, int[] recentDocs, int position) {
     /** Sets {@code flags[i]} to 1 if the ascending {@code docs[i]} is deleted, or else to 0. */
     void markDeleted(int[] docs, int count, int[] flags) {
       for (int i = 0; i < count; i++) {
         flags[i] = (int) (words[docs[i] >> DocSet.BLOCK_SHIFT] >>> docs[i]) & 1;
       }
-      for (int next = copiedCount; next < position; next++) {
-        int doc = log[next];
-        int index =
-            doc < docs[0] || doc > docs[count - 1] ? -1 : Arrays.binarySearch(docs, 0, count, doc);
-        if (index >= 0) {
-          flags[index] = 1;
-        }
+      for (int next = SortedDocs.countBelow(recentDocs, recentDocs.length, docs[0]);
+          next < recentDocs.length && recentDocs[next] <= docs[count - 1];
+          next++) {
+        int index = SortedDocs.countBelow(docs, count, recentDocs[next]);
+        flags[index] |= 1 - DocSet.countIfNonZero(docs[index] ^ recentDocs[next]);
       }
     }
 
@@ -48,19 +47,18 @@ final class DeletedDocs {
       } else {
         BlockKernels.INSTANCE.intersectArray(target, docs.getStart(), docs.getEnd(), words, 0, -1L);
       }
-      int start = docs.getStart();
-      int length = docs.getEnd() - start;
-      for (int next = copiedCount; next < position; next++) {
-        if (Integer.compareUnsigned((log[next] >> DocSet.BLOCK_SHIFT) - start, length) < 0) {
-          docs.removeDoc(log[next]);
-        }
+      int startDoc = docs.getStart() << DocSet.BLOCK_SHIFT;
+      for (int next = SortedDocs.countBelow(recentDocs, recentDocs.length, startDoc);
+          next < recentDocs.length && recentDocs[next] >> DocSet.BLOCK_SHIFT < docs.getEnd();
+          next++) {
+        docs.removeDoc(recentDocs[next]);
       }
     }
 
     FixedBitSet createLiveDocs(int maxDoc) {
       FixedBitSet docs = new FixedBitSet(Arrays.copyOf(words, DocSet.countBlocks(maxDoc)), maxDoc);
-      for (int next = copiedCount; next < position; next++) {
-        docs.set(log[next]);
+      for (int doc : recentDocs) {
+        docs.set(doc);
       }
       docs.flip(0, maxDoc);
       return docs;
@@ -70,6 +68,10 @@ final class DeletedDocs {
   private long[] words = {};
   private long[] copiedWords = {};
   private int copiedCount;
+
+  /** The deletions from {@link #copiedCount} to the last view's position, ascending. */
+  private int[] recentDocs = {};
+
   private volatile int[] log = {};
   private int position;
 
@@ -105,7 +107,21 @@ final class DeletedDocs {
         || position - copiedCount > blockCount / BLOCKS_PER_RECENT_DOC) {
       copiedWords = Arrays.copyOf(words, blockCount);
       copiedCount = position;
+      recentDocs = new int[0];
+    } else if (copiedCount + recentDocs.length < position) {
+      addRecentDocs();
     }
-    return new View(copiedWords, copiedCount, log, position);
+    return new View(copiedWords, recentDocs, position);
+  }
+
+  private void addRecentDocs() {
+    int[] docs = Arrays.copyOf(recentDocs, position - copiedCount);
+    for (int count = recentDocs.length; count < docs.length; count++) {
+      int doc = log[copiedCount + count];
+      int index = SortedDocs.countBelow(docs, count, doc);
+      System.arraycopy(docs, index, docs, index + 1, count - index);
+      docs[index] = doc;
+    }
+    recentDocs = docs;
   }
 }

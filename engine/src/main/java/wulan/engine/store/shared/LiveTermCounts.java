@@ -33,6 +33,7 @@ final class LiveTermCounts {
 
   private static final int CHUNK_DOC_COUNT = 1 << CHUNK_SHIFT;
   private static final int READ_DOC_COUNT = 64;
+  private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   /** One call applies or reverts at most this many deletions, so that no search waits long. */
   private static final int MAX_STEP_COUNT = 8192;
@@ -40,8 +41,8 @@ final class LiveTermCounts {
   /** The tracked terms of document {@code n} of the chunk are from {@code starts[n]} on. */
   private record Chunk(int[] starts, char[] termIndexes) {}
 
-  /** Ascending. A term's index in it is its <em>term index</em>. */
-  private final long[] termIds;
+  /** An open-addressing table of term IDs above their <em>term indexes</em>; 0 is an empty slot. */
+  private final long[] termTable;
 
   private final Chunk[] chunks;
   private final int slotCount;
@@ -52,9 +53,13 @@ final class LiveTermCounts {
   private int position;
 
   private LiveTermCounts(SharedSegment.Content content, List<Postings> terms) {
-    termIds = terms.stream().mapToLong(Postings::getTermId).toArray();
+    termTable = new long[4 * Integer.highestOneBit(terms.size())];
+    for (int termIndex = 0; termIndex < terms.size(); termIndex++) {
+      long termId = terms.get(termIndex).getTermId();
+      termTable[findTableIndex(termId)] = (termId + 1) << Character.SIZE | termIndex;
+    }
     slotCount = content.slotSet().length();
-    counts = new int[termIds.length * slotCount];
+    counts = new int[terms.size() * slotCount];
     int maxDoc = content.index().getMaxDoc();
     chunks = new Chunk[Math.ceilDiv(maxDoc, CHUNK_DOC_COUNT)];
     ChunkBuilder builder = new ChunkBuilder(content, terms);
@@ -107,8 +112,17 @@ final class LiveTermCounts {
    * or the deletions of {@code view} are far from those that have been applied.
    */
   boolean tryAddDocFreqs(SharedView view, long termId, int[] result) {
-    int termIndex = Arrays.binarySearch(termIds, termId);
-    return termIndex >= 0 && tryAddCounts(view, termIndex, result);
+    long entry = termTable[findTableIndex(termId)];
+    return entry != 0 && tryAddCounts(view, (char) entry, result);
+  }
+
+  /** Returns the index of the term's entry, or of the empty slot that would get it. */
+  private int findTableIndex(long termId) {
+    int index = (int) Math.unsignedMultiplyHigh(termId * HASH_MULTIPLIER, termTable.length);
+    while (termTable[index] != 0 && termTable[index] >>> Character.SIZE != termId + 1) {
+      index = (index + 1) & (termTable.length - 1);
+    }
+    return index;
   }
 
   private synchronized boolean tryAddCounts(SharedView view, int termIndex, int[] result) {

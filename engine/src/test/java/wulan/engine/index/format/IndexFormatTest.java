@@ -199,6 +199,37 @@ class IndexFormatTest {
     long[] values = random.longs(20_000, -30_000, 30_000).map(value -> value * 1_000).toArray();
     values[1] = Long.MIN_VALUE;
     values[2] = Long.MAX_VALUE;
+    Column column = createColumnWithGaps(values);
+    for (int round = 0; round < 300; round++) {
+      long min = values[round];
+      long max = Math.max(min, min + round % 3 * random.nextLong(100_000));
+      checkRange(column, values, generateSet(values.length, random), min, max);
+    }
+  }
+
+  /** The early rounds compare codes, and the later ones use {@link QuantileBitmaps}. */
+  @ParameterizedTest
+  @ValueSource(longs = {3, 40, 1_000, 1L << 40})
+  void findsRangesOfAnyWidthInALargeColumn(long distinctCount) throws IOException {
+    SplittableRandom random = new SplittableRandom(distinctCount);
+    long[] values =
+        random.longs(30_011, 0, distinctCount).map(value -> value * 1_000 - 7_000).toArray();
+    Column column = createColumnWithGaps(values);
+    for (int round = 0; round < 1_000; round++) {
+      long first = round % 7 == 0 ? Long.MIN_VALUE : values[round] + random.nextInt(-1, 2);
+      long second =
+          round % 11 == 0
+              ? Long.MAX_VALUE
+              : round % 5 == 0 && round % 7 != 0
+                  ? first + random.nextLong(30 * distinctCount)
+                  : values[round + 1_000] + random.nextInt(-1, 2);
+      DocSet docs = generateSet(values.length, random);
+      checkRange(column, values, docs, Math.min(first, second), Math.max(first, second));
+    }
+  }
+
+  /** Every tenth document lacks its value. */
+  private static Column createColumnWithGaps(long[] values) throws IOException {
     SegmentIndex tail =
         RandomSegments.indexDocuments(
             values.length,
@@ -209,21 +240,18 @@ class IndexFormatTest {
               }
               return document;
             });
-    Column column =
-        RandomSegments.mergeSegments(
-                List.of(new IndexMerger.Input(tail, null, null)),
-                RandomSegments.createGoal(Map.of()))
-            .index()
-            .findColumn("price");
-    for (int round = 0; round < 300; round++) {
-      long min = values[round];
-      long max = Math.max(min, min + round % 3 * random.nextLong(100_000));
-      DocSet docs = generateSet(values.length, random);
-      int[] expected =
-          listDocs(docs, doc -> doc % 10 != 0 && values[doc] >= min && values[doc] <= max);
-      column.retainRange(docs, min, max);
-      assertThat(listDocs(docs, _ -> true)).isEqualTo(expected);
-    }
+    return RandomSegments.mergeSegments(
+            List.of(new IndexMerger.Input(tail, null, null)), RandomSegments.createGoal(Map.of()))
+        .index()
+        .findColumn("price");
+  }
+
+  private static void checkRange(Column column, long[] values, DocSet docs, long min, long max) {
+    int[] expected =
+        listDocs(docs, doc -> doc % 10 != 0 && values[doc] >= min && values[doc] <= max);
+    column.retainRange(docs, min, max);
+    assertThat(listDocs(docs, _ -> true)).as("from %d to %d", min, max).isEqualTo(expected);
+    assertThat(docs.countDocs()).isEqualTo(expected.length);
   }
 
   @Test
