@@ -32,6 +32,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [One executor, with bounds and cancellation](decisions/executor.md)
 - [External versions and the age of tombstones](decisions/external-versions.md)
 - [Facet execution without global ordinals](decisions/facet-execution.md)
+- [A `field_value_factor` skips the documents that cannot compete](decisions/factor-windows.md)
 - [Failure detection: 1.5 s without false evictions](decisions/failure-detection.md)
 - [Timing every feature](decisions/feature-breadth.md)
 - [One handler for each family of field types](decisions/field-handlers.md)
