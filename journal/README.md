@@ -374,6 +374,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [`default_search` was ignored for a field with an `analyzer`](bugs/search/default-search-analyzer.md)
 - [A dynamic field undid an explicit mapping](bugs/search/dynamic-field-undoes-mapping.md)
 - [Nested facets with empty buckets always got a 429](bugs/search/empty-buckets-exhausted-memory.md)
+- [Searches waited a minute for a frozen node while the masters were down](bugs/search/exhausted-hedge-budget.md)
 - [`fields` omitted an indexed value, and highlighting it failed the search](bugs/search/fetch-charged-stored-texts-as-requests.md)
 - [A field listed with its alias scored once](bugs/search/field-listed-with-its-alias.md)
 - [A field named `wrapper` was decoded as a query](bugs/search/field-named-wrapper.md)

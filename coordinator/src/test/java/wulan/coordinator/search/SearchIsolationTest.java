@@ -170,4 +170,23 @@ class SearchIsolationTest {
     assertThat(tookMillis).hasSizeGreaterThan(2_990);
     assertThat(tookMillis.stream().filter(millis -> millis >= 50).count()).isLessThan(30);
   }
+
+  /** The node stays online, as without a master, and no other response refills the budget. */
+  @Test
+  void hedgesAroundAStoppedNodeAfterTheBudgetIsExhausted() {
+    int clientCount = 60;
+    for (int pause = 0; pause < 12; pause++) {
+      List<SearchResponse> responses = new ArrayList<>();
+      cluster.nodes.get(1).machine.setPaused(true);
+      for (int clientIndex = 0; clientIndex < clientCount; clientIndex++) {
+        client.coordinator.executeSearch(
+            createRequest(100), Callback.createCallback(responses::add, failure -> fail(failure)));
+      }
+      cluster.simulation.runFor(Nanos.ofSeconds(2));
+
+      assertThat(responses).hasSize(clientCount).allMatch(each -> each.failures().isEmpty());
+      cluster.nodes.get(1).machine.setPaused(false);
+      cluster.simulation.runFor(Nanos.ofSeconds(20));
+    }
+  }
 }

@@ -106,7 +106,7 @@ final class FetchRound {
       long silenceNanos =
           Math.max(minSilenceNanos, attempt.services.hedgePolicy().getSilenceNanos());
       if (result.peer.isSilent(attempt.getNanos(), silenceNanos)
-          && attempt.services.hedgePolicy().tryChargeHedge()) {
+          && attempt.services.hedgePolicy().tryChargeHedge(result.peer, attempt.getNanos())) {
         onFailure(SearchFailures.createTimeout().toException());
       } else {
         watchSilence();

@@ -22,6 +22,9 @@ public final class HedgePolicy {
   /** Covers the requests that are in flight to a node when it stops. */
   private static final int MAX_BURST_COUNT = 200;
 
+  /** A node that is silent for this multiple of the allowed silence counts as stopped. */
+  private static final int STOPPED_SILENCE_MULTIPLE = 10;
+
   private long meanLatencyNanos;
 
   /** In responses, of which a hedge costs {@link #RESPONSES_PER_HEDGE}. */
@@ -48,12 +51,18 @@ public final class HedgePolicy {
     long ageNanos = nowNanos - sendNanos;
     return ageNanos >= (deadlineNanos - sendNanos) / 2
         || ((ageNanos >= MAX_REQUEST_AGE_NANOS || peer.isSilent(nowNanos, getSilenceNanos()))
-            && tryChargeHedge());
+            && tryChargeHedge(peer, nowNanos));
   }
 
-  /** Charges one hedge to the budget, or returns false if that is exhausted. */
-  public boolean tryChargeHedge() {
-    if (credit < RESPONSES_PER_HEDGE) {
+  /**
+   * Charges one hedge of a request to {@code peer} to the budget, or returns false if that is
+   * exhausted. The hedges of a stopped node are free: if all clients wait for it, no response
+   * refills the budget, and without a master no offline mark ends their wait.
+   */
+  public boolean tryChargeHedge(SearchPeer peer, long nowNanos) {
+    if (peer.isSilent(nowNanos, STOPPED_SILENCE_MULTIPLE * getSilenceNanos())) {
+      return true;
+    } else if (credit < RESPONSES_PER_HEDGE) {
       return false;
     }
     credit -= RESPONSES_PER_HEDGE;
