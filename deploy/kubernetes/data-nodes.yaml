@@ -51,7 +51,7 @@ spec:
               valueFrom:
                 fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" }
             - name: WULAN_JAVA_OPTIONS
-              value: -Xms4g -Xmx4g
+              value: -Xms4g -Xmx4g -XX:+AlwaysPreTouch
           ports:
             - { name: https, containerPort: 9200 }
             - { name: transport, containerPort: 9700 }

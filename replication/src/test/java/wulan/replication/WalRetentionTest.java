@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import wulan.api.write.RefreshPolicy;
 import wulan.api.write.WriteItem;
@@ -56,6 +57,34 @@ class WalRetentionTest {
       fixture.runForMillis(300);
       assertThat(measureLargestSegment(replica)).isLessThan(2L * DataNode.OPTIONS.segmentBytes());
     }
+  }
+
+  @Test
+  void evenlyWrittenCopiesCommitInTurnBeforeTheWalIsFull() {
+    ShardFixture single = new ShardFixture(1, 1);
+    DataNode node = single.nodes.getFirst();
+    List<ShardId> shards =
+        IntStream.range(100, 116).mapToObj(uuid -> new ShardId(new IndexUuid(uuid), 0)).toList();
+    shards.forEach(shard -> single.createIndex(shard, List.of(node)));
+    single.runForMillis(500);
+    byte[] source = ShardFixture.toBytes("{'value':'" + "x".repeat(500) + "'}");
+    WriteItem item = ShardFixture.createItem("a", new WriteItem.Index(source));
+
+    for (int write = 0; node.service.getStats().walSegmentCount() < 3; write++) {
+      ShardId shard = shards.get(write % shards.size());
+      single.awaitReply(
+          single.startWrite(
+              node,
+              single.createRequestId(),
+              RefreshPolicy.NONE,
+              new WriteRequest.Shard(shard, 1, 1, false, -1, List.of(item))));
+      single.runForMillis(20);
+    }
+
+    assertThat(
+            shards.stream()
+                .filter(shard -> node.stores.findStore(shard).getLastCommit().seqNo() >= 0))
+        .hasSizeBetween(shards.size() / 4, shards.size() * 3 / 4);
   }
 
   @Test

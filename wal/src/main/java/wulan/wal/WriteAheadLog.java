@@ -89,6 +89,7 @@ public final class WriteAheadLog {
   private boolean recycling;
   private boolean recyclingRequested;
   private long syncCount;
+  private long syncedBytes;
   private final AtomicLong totalSyncNanos = new AtomicLong();
   private volatile long durablePosition;
   private volatile long syncStartNanos;
@@ -295,6 +296,11 @@ public final class WriteAheadLog {
     return syncCount;
   }
 
+  /** Returns the padded length of all groups that this process has made durable. */
+  public long getSyncedBytes() {
+    return syncedBytes;
+  }
+
   /** Closes the files after the loop has stopped. Blocks. */
   public void close() throws IOException {
     files.close();
@@ -372,6 +378,7 @@ public final class WriteAheadLog {
     writingGroup = null;
     writtenGroup = group;
     syncCount++;
+    syncedBytes += group.getEndPosition() - group.position;
     durablePosition = group.getEndPosition();
     if (Positions.getOffset(group.position) == 0) {
       recycleSegments();

@@ -293,7 +293,13 @@ public final class ShardLog {
 
   /** Returns whether an entry that the store has not flushed lies before {@code position}. */
   public boolean isUnflushedBefore(long position) {
-    return hasEntryBefore(Math.max(getFirstSeqNo(), index.flushedSeqNo + 1), position);
+    return findUnflushedPosition() < position;
+  }
+
+  /** Returns the position of the first entry that the store has not flushed, or the maximum. */
+  public long findUnflushedPosition() {
+    long seqNo = Math.max(getFirstSeqNo(), index.flushedSeqNo + 1);
+    return seqNo <= getLastSeqNo() ? index.positions.getValue(seqNo) : Long.MAX_VALUE;
   }
 
   /** Returns whether the entry {@code seqNo} is in the WAL, and lies before {@code position}. */

@@ -110,6 +110,7 @@ public final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
     if (tickCount % REPORT_TICKS == 0) {
       sendReports();
     }
+    walTrimmer.staggerCommits();
     walTrimmer.trimWal();
     context.throttle.updateLimits(
         context.trafficMonitor.updateTraffic(

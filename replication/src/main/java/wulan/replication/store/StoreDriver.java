@@ -141,6 +141,11 @@ public final class StoreDriver implements StoreApplier.Owner {
     requestApply(flushTarget);
   }
 
+  /** Returns whether a requested commit has not ended. */
+  boolean isFlushPending() {
+    return flushTarget > log.getFlushedSeqNo();
+  }
+
   public void awaitFlush(Callback<Unit> callback) {
     if (closing) {
       callback.onFailure(createClosedFailure());

@@ -1,6 +1,10 @@
 package wulan.replication.store;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
 import wulan.replication.ReplicationContext;
 import wulan.replication.log.ShardLog;
 import wulan.replication.protocol.CopyStats;
@@ -19,15 +23,48 @@ public final class WalTrimmer {
   /** At the flood stage, the space of older segments is worth more than a catch-up from them. */
   private static final int FLOOD_STAGE_SEGMENT_COUNT = 2;
 
+  /** The commits of fewer copies are a short burst. */
+  private static final int MIN_STAGGERED_COPY_COUNT = 8;
+
+  /** Every copy has its turn within this part of the WAL's length, before a trim needs it. */
+  private static final double STAGGERED_WAL_SHARE = 7 / 8.0;
+
   private final ReplicationContext context;
   private final WriteAheadLog wal;
   private final Collection<LocalCopy> copies;
+
+  /** {@link WriteAheadLog#getSyncedBytes} at the last turn of {@link #staggerCommits}. */
+  private long lastTurnBytes;
 
   /** {@code copies} is a live view of the node's copies. */
   public WalTrimmer(ReplicationContext context, Collection<LocalCopy> copies) {
     this.context = context;
     this.wal = context.nodeLog.getWal();
     this.copies = copies;
+  }
+
+  /**
+   * Commits the copy with the oldest unflushed entry whenever the WAL has grown by one copy's share
+   * of its length. Copies that are written evenly would otherwise all need a commit at once.
+   */
+  public void staggerCommits() {
+    List<LocalCopy> candidates = copies.stream().filter(WalTrimmer::isCommittable).toList();
+    double roundBytes =
+        STAGGERED_WAL_SHARE
+            * context.options.retainedSegmentCount()
+            * context.options.segmentBytes();
+    if (candidates.size() >= MIN_STAGGERED_COPY_COUNT
+        && wal.getSyncedBytes() - lastTurnBytes >= roundBytes / candidates.size()) {
+      lastTurnBytes = wal.getSyncedBytes();
+      candidates.stream()
+          .filter(copy -> !requireNonNull(copy.getStore()).isFlushPending())
+          .min(Comparator.comparingLong(copy -> copy.log.findUnflushedPosition()))
+          .ifPresent(copy -> requireNonNull(copy.getStore()).requestFlush());
+    }
+  }
+
+  private static boolean isCommittable(LocalCopy copy) {
+    return copy.getStore() != null && copy.log.getCommitPoint() > copy.log.getFlushedSeqNo();
   }
 
   public void trimWal() {
@@ -52,13 +89,12 @@ public final class WalTrimmer {
         continue;
       }
       pinned = true;
-      StoreDriver store = copy.getStore();
-      boolean committable = copy.log.getCommitPoint() > copy.log.getFlushedSeqNo();
-      if (store != null && committable && commitQuota-- > 0) {
-        store.requestFlush();
+      boolean committable = isCommittable(copy);
+      if (committable && commitQuota-- > 0) {
+        requireNonNull(copy.getStore()).requestFlush();
       }
       if (!floodStage && reclaimableCount > 0) {
-        rewriteLog(copy, store != null && committable, reclaimableCount > retainedCount);
+        rewriteLog(copy, committable, reclaimableCount > retainedCount);
       }
     }
     if (!pinned) {

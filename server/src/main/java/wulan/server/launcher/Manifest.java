@@ -154,10 +154,14 @@ public record Manifest(List<NodeProcess> nodes) {
 
   /** Each node would otherwise size its block cache as if it had the machine to itself. */
   private static long computeBlockCacheBytes(ClusterOptions options) {
-    long heapBytes = Units.parseBytes("--heap", options.heapSize.toLowerCase(Locale.ROOT) + "b");
+    long heapBytes = parseHeapBytes(options);
     long dataNodeBytes = NodeMemory.measureTotalBytes() - options.masterCount * heapBytes;
     return NodeMemory.divideMemory(heapBytes, dataNodeBytes / Math.max(1, options.dataNodeCount))
         .blockCacheBytes();
+  }
+
+  private static long parseHeapBytes(ClusterOptions options) {
+    return Units.parseBytes("--heap", options.heapSize.toLowerCase(Locale.ROOT) + "b");
   }
 
   private static List<String> createJavaCommand(ClusterOptions options, String pidFile) {
@@ -179,6 +183,11 @@ public record Manifest(List<NodeProcess> nodes) {
                 "-Xms" + options.heapSize,
                 "-Xmx" + options.heapSize,
                 "-XX:ActiveProcessorCount=" + processorCount));
+    // Page faults double a new process's pauses. A smaller heap is a developer's, and may stay
+    // unused.
+    if (parseHeapBytes(options) >= 2L << 30) {
+      command.add("-XX:+AlwaysPreTouch");
+    }
     command.addAll(splitWords(options.javaOptions));
     command.addAll(List.of("-cp", options.classPath, "wulan.server.Wulan"));
     return command;

@@ -18,6 +18,9 @@ final class Membership {
    */
   private static final long STORE_ACCESS_INTERVAL_NANOS = Nanos.ofMillis(250);
 
+  /** The masks of a new subset take about 20 ms for 8 million documents. */
+  private static final long NEW_SUBSET_INTERVAL_NANOS = Nanos.ofMillis(250);
+
   /** The slots of all members. Do not modify. */
   final BitSet occupiedSlots = new BitSet();
 
@@ -32,6 +35,8 @@ final class Membership {
 
   /** The last subsets of the served slots that searches have named, newest first. */
   private volatile List<BitSet> recentSubsets = List.of();
+
+  private volatile long newSubsetNanos = System.nanoTime() - NEW_SUBSET_INTERVAL_NANOS;
 
   Membership(List<Member> members) {
     slotsByShardNumber =
@@ -71,8 +76,9 @@ final class Membership {
   }
 
   /**
-   * Records a search of {@code slots}, and returns whether a recent one has named the same. Only
-   * then are their {@link SlotMasks} worth computing.
+   * Records a search of {@code slots}, and returns whether their {@link SlotMasks} are worth
+   * computing: if a recent search has named the same, or if new subsets are rare, so that the
+   * shards' own indexes are probably not in the block cache.
    */
   boolean recordSubset(BitSet slots) {
     List<BitSet> known = recentSubsets;
@@ -84,6 +90,11 @@ final class Membership {
         Stream.concat(Stream.of(slots), known.stream())
             .limit(SlotMasks.MAX_MASK_COUNT - 1)
             .toList();
-    return false;
+    long nowNanos = System.nanoTime();
+    boolean isRare = nowNanos - newSubsetNanos >= NEW_SUBSET_INTERVAL_NANOS;
+    if (isRare) {
+      newSubsetNanos = nowNanos;
+    }
+    return isRare;
   }
 }

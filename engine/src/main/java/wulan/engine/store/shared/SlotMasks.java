@@ -7,13 +7,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.Workspace;
+import wulan.engine.index.format.StoredIndex;
 
 /**
  * The documents of one segment without those of some slots, for the last few such sets.
  * Thread-safe.
  */
 final class SlotMasks {
-  static final int MAX_MASK_COUNT = 4;
+  static final int MAX_MASK_COUNT = 8;
 
   private record Mask(SharedSegment.Content content, BitSet excludedSlots, long[] words) {}
 
@@ -42,17 +43,28 @@ final class SlotMasks {
     long[] words = new long[DocSet.countBlocks(content.index().getMaxDoc())];
     Arrays.fill(words, -1L);
     DocSet docs = Workspace.getCurrent().acquireSet();
-    for (int start = excludedSlots.nextSetBit(0), end;
-        start >= 0;
-        start = excludedSlots.nextSetBit(end)) {
-      end = excludedSlots.nextClearBit(start);
-      content.findDocs(start, end - 1, docs);
-      long[] excludedWords = docs.getShrinkableWords();
-      for (int block = docs.getStart(); block < docs.getEnd(); block++) {
-        words[block] &= ~excludedWords[block];
+    if (!(content.index() instanceof StoredIndex)) {
+      // The column of a tail has no vector kernel, so one pass is faster than one for each range.
+      content.findDocs(0, SharedFields.SLOT_COUNT, docs);
+      content.slots().retainMatching(docs, slot -> excludedSlots.get((int) slot));
+      removeDocs(words, docs);
+    } else {
+      for (int start = excludedSlots.nextSetBit(0), end;
+          start >= 0;
+          start = excludedSlots.nextSetBit(end)) {
+        end = excludedSlots.nextClearBit(start);
+        content.findDocs(start, end - 1, docs);
+        removeDocs(words, docs);
       }
     }
     Workspace.getCurrent().returnSet(docs);
     return words;
+  }
+
+  private static void removeDocs(long[] words, DocSet docs) {
+    long[] excludedWords = docs.getShrinkableWords();
+    for (int block = docs.getStart(); block < docs.getEnd(); block++) {
+      words[block] &= ~excludedWords[block];
+    }
   }
 }
