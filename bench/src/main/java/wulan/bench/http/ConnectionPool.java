@@ -7,6 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -120,12 +121,22 @@ final class ConnectionPool {
     connections.add(connection);
     ChannelFuture future = bootstrap.clone().handler(createInitializer(connection)).connect();
     connection.channel = future.channel();
-    future.addListener(
-        _ -> {
+    Runnable handleOutcome =
+        () -> {
           if (future.isSuccess()) {
             connection.takeNextRequest();
           } else {
             handleConnectFailure(connection, future.cause());
+          }
+        };
+    // If no socket can be created, Netty calls the listener on a global thread.
+    EventLoop eventLoop = bootstrap.config().group().next();
+    future.addListener(
+        _ -> {
+          if (eventLoop.inEventLoop()) {
+            handleOutcome.run();
+          } else {
+            eventLoop.execute(handleOutcome);
           }
         });
   }

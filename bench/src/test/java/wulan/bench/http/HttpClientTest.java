@@ -4,6 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelFactory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -13,6 +17,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -77,6 +82,32 @@ class HttpClientTest {
         }
         assertThat(clientWithoutNodes.sendAndWait(CALL).status()).isEqualTo(HttpResult.NOT_SENT);
       }
+    }
+  }
+
+  @Test
+  void completesRequestOnItsEventLoopWhenNoSocketCanBeCreated() {
+    ChannelFactory<Channel> exhaustedFactory =
+        () -> {
+          throw new ChannelException("Too many open files");
+        };
+    ClientSettings settings =
+        new ClientSettings(
+            List.of(createUrl(server.getAddress().getPort())),
+            Duration.ofSeconds(30),
+            null,
+            null,
+            (loop, url) ->
+                new Bootstrap()
+                    .group(loop)
+                    .channelFactory(exhaustedFactory)
+                    .remoteAddress(url.getHost(), url.getPort()));
+    try (HttpClient client = new HttpClient(settings)) {
+      CompletableFuture<Boolean> ranOnEventLoop = new CompletableFuture<>();
+
+      client.sendRequest(CALL, _ -> ranOnEventLoop.complete(client.getEventLoop().inEventLoop()));
+
+      assertThat(ranOnEventLoop.join()).isTrue();
     }
   }
 
