@@ -28,6 +28,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [Bounding what one document costs to index](decisions/document-cost.md)
 - [Validating a document before it is acknowledged](decisions/document-validation.md)
 - [Jobs that resume and write each document once](decisions/durable-jobs.md)
+- [Choosing among whole copy sets](decisions/exact-covers.md)
 - [Exact terms facets](decisions/exact-terms-facets.md)
 - [One executor, with bounds and cancellation](decisions/executor.md)
 - [External versions and the age of tombstones](decisions/external-versions.md)
@@ -511,6 +512,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A test of corruption passed on a timeout](bugs/tests/corruption-test-accepted-a-timeout.md)
 - [The simulator required liveness outside the promises](bugs/tests/false-liveness-failures.md)
 - [The history checker passed a load without a successful search](bugs/tests/final-searches-hid-a-failed-load.md)
+- [The load generator mixed up responses when it ran out of file descriptors](bugs/tests/generator-mixed-up-responses.md)
 - [A client without a credential took all request memory](bugs/tests/probe-request-memory.md)
 - [The simulator expected a full request table to keep all its entries](bugs/tests/probe-with-a-full-request-table.md)
 - [The rebalancer moved the shard that a fault test moves](bugs/tests/rebalancer-moved-the-tested-shard.md)

@@ -298,10 +298,14 @@ class SearchCoordinatorTest extends SearchCoordinatorFixture {
     return response;
   }
 
-  @Test
-  void accountsForEveryShardUnderRandomFaults() {
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void accountsForEveryShardUnderRandomFaults(boolean isGrid) {
     for (int seed = 0; seed < 150; seed++) {
-      cluster = new SimulatedSearchCluster(seed);
+      cluster =
+          isGrid
+              ? new SimulatedSearchCluster(seed, 4, shard -> List.of(shard / 6, 2 + shard % 2))
+              : new SimulatedSearchCluster(seed);
       SplittableRandom random = new SplittableRandom(seed);
       cluster.tiedScores = random.nextBoolean();
       explain = seed % 4 == 0;

@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -72,9 +73,9 @@ import wulan.state.shard.ShardRouting;
 import wulan.state.shard.ShardSearchCounter;
 
 /**
- * Coordinators and shard services on a simulated network, over one index. Shard {@code s} has its
- * copies on data nodes {@code s % 4} and {@code (s + 1 + s / 4 % 3) % 4}, and documents ranked by
- * {@link #computeScore}. The last node holds no shard.
+ * Coordinators and shard services on a simulated network, over one index. By default, shard {@code
+ * s} has its copies on data nodes {@code s % 4} and {@code (s + 1 + s / 4 % 3) % 4}, and documents
+ * ranked by {@link #computeScore}. The last node holds no shard.
  */
 final class SimulatedSearchCluster {
   static final int DATA_NODE_COUNT = 4;
@@ -112,6 +113,7 @@ final class SimulatedSearchCluster {
   BiFunction<Aggregation, List<NodeSearcher.Shard>, AggregationResult> aggregator =
       this::countTerms;
 
+  private final IntFunction<List<Integer>> layout;
   private ClusterState state = ClusterState.EMPTY;
 
   /** A node whose searcher and copies are fakes. */
@@ -365,9 +367,15 @@ final class SimulatedSearchCluster {
   }
 
   SimulatedSearchCluster(long seed) {
+    this(seed, DATA_NODE_COUNT, shard -> List.of(shard % 4, (shard + 1 + shard / 4 % 3) % 4));
+  }
+
+  /** {@code layout} returns the indices of the nodes that hold a shard. */
+  SimulatedSearchCluster(long seed, int dataNodeCount, IntFunction<List<Integer>> layout) {
+    this.layout = layout;
     simulation = new Simulation(seed);
     simulation.getNetwork().setEncodingMessages(true);
-    for (int i = 0; i <= DATA_NODE_COUNT; i++) {
+    for (int i = 0; i <= dataNodeCount; i++) {
       Node node = new Node(simulation.addMachine("node-" + i));
       nodes.add(node);
       putNode(node, "node-" + i);
@@ -417,7 +425,7 @@ final class SimulatedSearchCluster {
   }
 
   List<Node> listHolders(int shard) {
-    return List.of(nodes.get(shard % 4), nodes.get((shard + 1 + shard / 4 % 3) % 4));
+    return layout.apply(shard).stream().map(nodes::get).toList();
   }
 
   Node getClientNode() {
@@ -459,6 +467,11 @@ final class SimulatedSearchCluster {
                         ClusterSettings.ALLOW_FIRST_SCROLL_ID_REUSE.key(),
                         Json.parseJson("true")))),
             Settings.EMPTY));
+  }
+
+  void markSlow(Node node) {
+    applyChange(
+        new StateChange.PutNode(state.getNode(node.runtime.getIdentity().id()).withSlow(true)));
   }
 
   void markOffline(Node node) {

@@ -18,8 +18,11 @@ public record HitQuota(int limit, int countLimit, int fetchStart, int fetchEnd) 
   /** In standard deviations. Counting that much further costs less than rare repetitions do. */
   private static final double COUNT_MARGIN = 6;
 
-  /** In standard deviations. A hit costs about 4% of a request, so it is fetched if that likely. */
-  private static final double FETCH_MARGIN = 1.8;
+  /**
+   * In standard deviations. A hit costs 2 to 4% of a request, so it is fetched if that likely. At a
+   * fan-out of 10, one search in nine then needs a second round.
+   */
+  private static final double FETCH_MARGIN = 2;
 
   /** In standard deviations. A repeated search costs about as much as 500 ranked hits. */
   private static final double LIMIT_MARGIN = 3;

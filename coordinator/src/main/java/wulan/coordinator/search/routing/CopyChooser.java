@@ -43,6 +43,10 @@ public final class CopyChooser {
   /** The penalty of a copy that was tried, or that the preference excludes. */
   private static final int INELIGIBLE = Integer.MAX_VALUE;
 
+  private static final int COLD_PENALTY = 1;
+  private static final int AVOIDED_PENALTY = 4;
+  private static final int UNAVAILABLE_PENALTY = 5;
+
   private final SearchServices services;
   private final SearchTargets targets;
   private final @Nullable SearchPeer avoidedPeer;
@@ -100,6 +104,54 @@ public final class CopyChooser {
             triedPeers,
             nowNanos)
         : peers;
+  }
+
+  /**
+   * Returns the shard numbers that each node serves in the first requests for {@code shards}, if
+   * those are a whole index and one of its {@link ExactCovers} is usable. Otherwise returns null.
+   *
+   * <p>If each exact cover has a slow node, avoiding them all mixes the covers, which can double
+   * the requests. In an overload many nodes are slow, so that has a budget.
+   */
+  public @Nullable Map<SearchPeer, BitSet> findIndexCover(
+      List<SearchTargets.Shard> shards, long nowNanos) {
+    if (targets.contextId() != 0
+        || targets.indices().size() != 1
+        || targets.preference().rule() != Preference.Rule.NONE
+        || avoidedPeer != null
+        || preferredPeer != null
+        || shards.size() != targets.indices().getFirst().metadata().shardCount()) {
+      return null;
+    }
+    ExactCovers covers =
+        services.directory().findCovers(targets.indices().getFirst().metadata().uuid());
+    if (covers == null) {
+      return null;
+    }
+    ExactCovers.Choice exact =
+        covers.selectCover(
+            peer -> computeNodePenalty(peer, nowNanos),
+            services.lane().scheduler().getRandom(),
+            nowNanos);
+    if (exact == null || exact.penalty() == UNAVAILABLE_PENALTY) {
+      return null;
+    } else if (exact.penalty() <= COLD_PENALTY && covers.includesEveryNode()) {
+      return exact.cover();
+    }
+    List<List<SearchPeer>> candidates = new ArrayList<>(shards.size());
+    shards.forEach(shard -> candidates.add(listCandidates(shard, List.of(), nowNanos)));
+    if (candidates.contains(List.<SearchPeer>of())) {
+      return null; // The state has changed meanwhile.
+    }
+    Map<SearchPeer, BitSet> mixed = selectCover(candidates, nowNanos);
+    int addedCount = mixed.size() - exact.cover().size();
+    boolean prefersMixed =
+        addedCount <= 0
+            || (exact.penalty() == AVOIDED_PENALTY
+                && mixed.keySet().stream()
+                    .allMatch(peer -> computeNodePenalty(peer, nowNanos) < AVOIDED_PENALTY)
+                && services.hedgePolicy().tryChargeAvoidance(addedCount));
+    return prefersMixed ? mixed : exact.cover();
   }
 
   /** Returns the indices into {@code candidates} that each chosen node serves. */
@@ -252,12 +304,25 @@ public final class CopyChooser {
       return INELIGIBLE;
     }
     SearchPeer peer = copy.peer();
-    boolean avoided =
-        peer == avoidedPeer
-            || peer.checkAvoided(nowNanos, services.hedgePolicy().getSilenceNanos());
     return (peer == preferredPeer ? 0 : 8)
-        + (avoided ? 4 : 0)
+        + (checkAvoided(peer, nowNanos) ? AVOIDED_PENALTY : 0)
         + (isPreferred(copy) ? 0 : 2)
-        + (peer.getTrafficShare(nowNanos) <= trafficFraction ? 1 : 0);
+        + computeColdPenalty(peer, nowNanos);
+  }
+
+  private int computeNodePenalty(SearchPeer peer, long nowNanos) {
+    if (checkAvoided(peer, nowNanos)) {
+      return peer.isUnavailable(nowNanos) ? UNAVAILABLE_PENALTY : AVOIDED_PENALTY;
+    }
+    return computeColdPenalty(peer, nowNanos);
+  }
+
+  private boolean checkAvoided(SearchPeer peer, long nowNanos) {
+    return peer == avoidedPeer
+        || peer.checkAvoided(nowNanos, services.hedgePolicy().getSilenceNanos());
+  }
+
+  private int computeColdPenalty(SearchPeer peer, long nowNanos) {
+    return peer.getTrafficShare(nowNanos) <= trafficFraction ? COLD_PENALTY : 0;
   }
 }

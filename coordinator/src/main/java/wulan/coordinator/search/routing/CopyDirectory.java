@@ -40,7 +40,10 @@ public final class CopyDirectory {
 
   /** {@code changedNodeIds} are the nodes that have changed since the layout was built. */
   private record Layout(
-      IndexState index, List<ShardCopies> copiesByShard, Set<NodeId> changedNodeIds) {
+      IndexState index,
+      List<ShardCopies> copiesByShard,
+      ExactCovers covers,
+      Set<NodeId> changedNodeIds) {
     /** Returns the copies of {@code shard} if they are still valid for {@code routing}. */
     @Nullable ShardCopies findValidCopies(int shard, ShardRouting routing) {
       if (index.shards().get(shard) != routing) {
@@ -86,27 +89,51 @@ public final class CopyDirectory {
    * Returns the copies of each shard of {@code uuid} in the latest state; empty if it is deleted.
    */
   List<ShardCopies> getCopiesByShard(IndexUuid uuid) {
+    Layout layout = findLayout(uuid);
+    return layout == null ? List.of() : layout.copiesByShard();
+  }
+
+  /** Returns the covers of {@code uuid} in the latest state; null if it is deleted. */
+  @Nullable ExactCovers findCovers(IndexUuid uuid) {
+    Layout layout = findLayout(uuid);
+    return layout == null ? null : layout.covers();
+  }
+
+  private @Nullable Layout findLayout(IndexUuid uuid) {
     dropOutdatedEntries();
     IndexState index = state.getIndex(uuid);
     if (index == null) {
-      return List.of();
+      return null;
     }
     Layout layout = layouts.get(uuid);
     if (layout == null || layout.index() != index || !layout.changedNodeIds().isEmpty()) {
       layout = createLayout(index, layout);
       layouts.put(uuid, layout);
     }
-    return layout.copiesByShard();
+    return layout;
   }
 
   private Layout createLayout(IndexState index, @Nullable Layout previous) {
     List<ShardCopies> copiesByShard = new ArrayList<>(index.shards().size());
+    boolean hasSamePeers = true;
     for (ShardRouting routing : index.shards()) {
       ShardCopies copies =
           previous == null ? null : previous.findValidCopies(copiesByShard.size(), routing);
-      copiesByShard.add(copies != null ? copies : new ShardCopies(listActiveCopies(routing)));
+      if (copies == null) {
+        copies = new ShardCopies(listActiveCopies(routing));
+        hasSamePeers &=
+            previous != null
+                && copies
+                    .peers()
+                    .equals(previous.copiesByShard().get(copiesByShard.size()).peers());
+      }
+      copiesByShard.add(copies);
     }
-    return new Layout(index, copiesByShard, new HashSet<>());
+    ExactCovers covers =
+        previous != null && hasSamePeers
+            ? previous.covers()
+            : new ExactCovers(copiesByShard.stream().map(ShardCopies::peers).toList());
+    return new Layout(index, copiesByShard, covers, new HashSet<>());
   }
 
   /** Returns whether the latest state has the process of {@code peer} online. */

@@ -85,7 +85,7 @@ public final class CopySelector {
     return firstIndex;
   }
 
-  private static double computeWeight(SearchPeer peer, long nowNanos) {
+  static double computeWeight(SearchPeer peer, long nowNanos) {
     return (peer.isLocal() ? LOCAL_WEIGHT : 1) / (1 + peer.getCongestion(nowNanos));
   }
 

@@ -16,19 +16,15 @@ public final class HedgePolicy {
   private static final long MAX_REQUEST_AGE_NANOS = Nanos.ofSeconds(5);
   private static final int LATENCY_MULTIPLE = 4;
 
-  /** Beyond {@link #MAX_BURST_COUNT}, each hedge needs this many responses. */
-  private static final int RESPONSES_PER_HEDGE = 10;
-
-  /** Covers the requests that are in flight to a node when it stops. */
-  private static final int MAX_BURST_COUNT = 200;
-
   /** A node that is silent for this multiple of the allowed silence counts as stopped. */
   private static final int STOPPED_SILENCE_MULTIPLE = 10;
 
-  private long meanLatencyNanos;
+  private final RequestBudget hedgeBudget = new RequestBudget();
 
-  /** In responses, of which a hedge costs {@link #RESPONSES_PER_HEDGE}. */
-  private int credit = MAX_BURST_COUNT * RESPONSES_PER_HEDGE;
+  /** Separate, so that the avoidance of slow nodes leaves hedges for a node that stops. */
+  private final RequestBudget avoidanceBudget = new RequestBudget();
+
+  private long meanLatencyNanos;
 
   /** Returns how long a node with requests in flight may send no response. */
   public long getSilenceNanos() {
@@ -39,7 +35,8 @@ public final class HedgePolicy {
   public void recordLatency(long latencyNanos) {
     long maxSampleNanos = Math.min(2 * getSilenceNanos(), MAX_SILENCE_NANOS / LATENCY_MULTIPLE);
     meanLatencyNanos += (Math.min(latencyNanos, maxSampleNanos) - meanLatencyNanos) / 16;
-    credit = Math.min(credit + 1, MAX_BURST_COUNT * RESPONSES_PER_HEDGE);
+    hedgeBudget.recordResponse();
+    avoidanceBudget.recordResponse();
   }
 
   /**
@@ -60,12 +57,20 @@ public final class HedgePolicy {
    * refills the budget, and without a master no offline mark ends their wait.
    */
   public boolean tryChargeHedge(SearchPeer peer, long nowNanos) {
-    if (peer.isSilent(nowNanos, STOPPED_SILENCE_MULTIPLE * getSilenceNanos())) {
-      return true;
-    } else if (credit < RESPONSES_PER_HEDGE) {
-      return false;
-    }
-    credit -= RESPONSES_PER_HEDGE;
-    return true;
+    return peer.isSilent(nowNanos, STOPPED_SILENCE_MULTIPLE * getSilenceNanos())
+        || hedgeBudget.tryChargeRequests(1);
+  }
+
+  /**
+   * Charges the requests beyond the first that a hedge or a retry has needed. The other copies of
+   * one node's shards are usually on as many nodes.
+   */
+  public void chargeFurtherRequests(int requestCount) {
+    hedgeBudget.chargeRequests(requestCount);
+  }
+
+  /** Returns whether a search may send {@code requestCount} more requests to avoid slow nodes. */
+  boolean tryChargeAvoidance(int requestCount) {
+    return avoidanceBudget.tryChargeRequests(requestCount);
   }
 }

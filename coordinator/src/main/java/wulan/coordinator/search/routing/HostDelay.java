@@ -7,11 +7,11 @@ import wulan.runtime.Nanos;
  * cluster's coordinator hears from one node too rarely to tell that it is slow. Search loop only.
  */
 public final class HostDelay {
-  /** One pause does not count for more than this. */
+  /** One pause does not count for more than this plus the mean, so only a lasting delay can. */
   private static final long MAX_SAMPLE_NANOS = Nanos.ofMillis(200);
 
   /** Without samples the delay fades, so that an avoided host is tried again. */
-  private static final long HALF_LIFE_NANOS = Nanos.ofSeconds(1);
+  private static final long HALF_LIFE_NANOS = Nanos.ofSeconds(2);
 
   private long meanNanos;
   private long lastSampleNanos;
@@ -22,7 +22,7 @@ public final class HostDelay {
 
   void recordDelay(long delayNanos, long nowNanos) {
     meanNanos = getNanos(nowNanos);
-    meanNanos += (Math.clamp(delayNanos, 0, MAX_SAMPLE_NANOS) - meanNanos) / 4;
+    meanNanos += (Math.clamp(delayNanos, 0, MAX_SAMPLE_NANOS + meanNanos) - meanNanos) / 4;
     lastSampleNanos = nowNanos;
   }
 }

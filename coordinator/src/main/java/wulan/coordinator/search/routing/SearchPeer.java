@@ -170,6 +170,14 @@ public final class SearchPeer {
     return outstandingCount > 0 && nowNanos - silenceStartNanos >= silenceNanos;
   }
 
+  /** Returns whether a request would probably fail or get no response, and not only be slow. */
+  boolean isUnavailable(long nowNanos) {
+    return unreachable
+        || isSilent(nowNanos, PROBE_INTERVAL_NANOS)
+        || node.shuttingDown()
+        || node.replaying();
+  }
+
   /** Returns whether other copies should be tried first, and records that a search has asked. */
   public boolean checkAvoided(long nowNanos, long silenceNanos) {
     boolean silent = isSilent(nowNanos, silenceNanos);

@@ -111,8 +111,20 @@ public final class ScatterRound {
       ResponseBudget budget,
       Consumer<RoundOutcome> listener) {
     ScatterRound round = new ScatterRound(services, task, plan, budget, listener);
-    round.dispatchShards(round.tracker.getShards());
+    round.dispatchAllShards();
     round.scheduleHedge();
+  }
+
+  private void dispatchAllShards() {
+    Map<SearchPeer, BitSet> cover =
+        task.isEnded() || startNanos >= plan.deadlineNanos()
+            ? null
+            : chooser.findIndexCover(plan.shards(), startNanos);
+    if (cover == null) {
+      dispatchShards(tracker.getShards());
+    } else {
+      sendRequests(tracker.getShards(), cover, startNanos);
+    }
   }
 
   /** Sends each unfinished one of {@code shards} to an untried copy, or else delays or fails it. */
@@ -145,7 +157,11 @@ public final class ScatterRound {
       handleExhaustedShards(exhaustedShards, nowNanos);
     }
     if (!sendableShards.isEmpty()) {
-      sendRequests(sendableShards, chooser.selectCover(candidates, nowNanos), nowNanos);
+      Map<SearchPeer, BitSet> cover = chooser.selectCover(candidates, nowNanos);
+      if (plan.hint() != null || !sendableShards.getFirst().triedPeers.isEmpty()) {
+        services.hedgePolicy().chargeFurtherRequests(cover.size() - 1);
+      }
+      sendRequests(sendableShards, cover, nowNanos);
     }
     if (tracker.isFinished()) {
       completeRound();

@@ -23,6 +23,16 @@ class HedgePolicyTest {
   }
 
   @Test
+  void chargesEachRequestOfAHedge() {
+    countHedges(Nanos.ofSeconds(6));
+    policy.chargeFurtherRequests(9);
+
+    IntStream.range(0, 100).forEach(_ -> policy.recordLatency(Nanos.ofSeconds(6)));
+
+    assertThat(countHedges(Nanos.ofSeconds(6))).isEqualTo(1);
+  }
+
+  @Test
   void hedgesEveryRequestThatHasUsedHalfOfItsTime() {
     assertThat(countHedges(DEADLINE_NANOS / 2)).isEqualTo(1_000);
   }
