@@ -41,3 +41,11 @@ The pacer halves its rate for a window above the baseline, and raises it by half
 With 2 to 30% of slow requests at random, six seeds of a drain on 80 nodes started 0.3, 0.3, 1.4, 0.4, 9.9 and 6.2 moves a second before, and 3.0, 2.2, 2.4, 1.9, 9.9 and 7.6 after.
 
 **Tests.** `CongestedHostScenarioTest`, `SlowNodeScenarioTest`, `FailureDetectionTest.growingReplyDelaysExtendTheTimeout` and `MovePacingTest`.
+
+## What real logs say
+
+A later run on 403 nodes, still without these changes, had 36 slow marks in 18 minutes. They fell on eleven hosts, and most lasted 32 to 60 s. So a rebuild after 15 s copies shards that would have caught up about 25 s later;
+I kept it, because it halves the time with one copy, and the stolen time of those hosts lasted for minutes. Hosts that had lost four of eight cores often had a loop delay of only 20 to 60 ms, which the threshold of 200 ms does not mark.
+
+Its profile also showed two costs that grow with the cluster. Each lane rebuilt its list of 400 relay candidates ten times a second, which took 0.2 to 0.5% of the samples in its filter alone; the list is now kept until a node changes.
+And each state version costs a node about 1 ms, half of it because the data loop reconciles all 60 copies. I left that: it matters only during moves, and skipping copies could expose a missed wake-up.

@@ -137,14 +137,7 @@ public final class NodeServices {
       runtime
           .getLane(kind)
           .rpc()
-          .setRelayCandidates(
-              () ->
-                  view.getState().nodes().values().stream()
-                      .filter(
-                          node ->
-                              node.online() && !node.getId().equals(dependencies.localNode.getId()))
-                      .map(NodeInfo::getAddress)
-                      .toList());
+          .setRelayCandidates(new RelayCandidates(view, dependencies.localNode.getId()));
     }
     WalMarkStore.registerHandlers(runtime, view);
     WalMarkReader.startReading(runtime, view, masterClient);

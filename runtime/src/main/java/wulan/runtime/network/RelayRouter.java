@@ -61,6 +61,9 @@ public final class RelayRouter {
   /** The other online nodes, in the latest tick that had a suspect. */
   private List<NodeAddress> candidates = List.of();
 
+  /** The same nodes as {@link #candidates}. */
+  private Set<NodeAddress> onlineAddresses = Set.of();
+
   private long nextCandidateIndex;
 
   /** After {@code onSuspicion}, {@link #probeSuspects} must run until there is no suspect. */
@@ -171,9 +174,11 @@ public final class RelayRouter {
    */
   void probeSuspects(ToLongFunction<NodeAddress> callTicks, ProbeFactory probeFactory) {
     routes.values().removeIf(PeerRoute::isExpired);
-    if (!routes.isEmpty()) {
-      candidates = candidateSupplier.get();
+    List<NodeAddress> currentCandidates = routes.isEmpty() ? candidates : candidateSupplier.get();
+    if (!currentCandidates.equals(candidates)) {
+      onlineAddresses = new HashSet<>(currentCandidates);
     }
+    candidates = currentCandidates;
     budget.countTick(candidates.size());
     for (NodeAddress destination : sortDestinations(callTicks)) {
       PeerRoute route = requireNonNull(routes.get(destination));
@@ -197,7 +202,6 @@ public final class RelayRouter {
     if (routes.size() < 2) {
       return List.copyOf(routes.keySet());
     }
-    Set<NodeAddress> onlineAddresses = new HashSet<>(candidates);
     Map<NodeAddress, Long> waitTicks = new HashMap<>();
     routes.forEach(
         (destination, route) ->
