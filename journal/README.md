@@ -323,6 +323,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [File copies never finished under a low throttle](bugs/replication/file-copies-under-a-low-throttle.md)
 - [A file copy deleted the last intact version of a lost document](bugs/replication/file-copy-deleted-an-intact-document.md)
 - [A full WAL mount stalled reads after a restart](bugs/replication/full-wal-mount-stalled-reads.md)
+- [An idle term blocked the replacement of corrupt files](bugs/replication/idle-term-blocked-a-corrupt-copy.md)
 - [The last replica was dropped without evidence of the primary's log](bugs/replication/last-replica-dropped-without-evidence.md)
 - [A late replica was removed as if its disk had stalled](bugs/replication/late-replica-removed-as-stalled.md)
 - [An earlier attempt of a write ran after the write was answered](bugs/replication/late-write-attempts.md)

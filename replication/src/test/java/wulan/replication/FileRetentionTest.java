@@ -244,6 +244,29 @@ final class FileRetentionTest {
     assertThat(fixture.getRouting().findRetainedFiles(first.getId())).isNotNull();
   }
 
+  /** No client request makes the new primary remove the offline copy that its term waits for. */
+  @Test
+  void corruptFilesAreReplacedWhileAnIdleTermWaitsForAnOfflineCopy() throws IOException {
+    fixture.addCopy(third, null);
+    fixture.assertConverges(List.of(first, second, third));
+    fixture.flushCopy(third);
+    third.crashNode();
+    try (DiskFile file =
+        third.machine.getDisk().getRoot().openDirectory("stores").openFile(SHARD.toString())) {
+      SimulatedDisk.corruptByte(file, 20);
+    }
+    fixture.putDocument("a", "2");
+    first.crashNode();
+    fixture.waitUntil(() -> fixture.findPrimary() == second);
+
+    third.startNode();
+    fixture.waitUntil(() -> fixture.getCopy(third) == null);
+    fixture.addCopy(third, first);
+
+    fixture.waitUntil(() -> fixture.isActive(third));
+    fixture.assertConverges(List.of(second, third));
+  }
+
   @Test
   void filesOfAnUnknownIndexAreKeptAndListedUntilItsDeletionIsRecorded() throws IOException {
     fixture.flushCopy(first);

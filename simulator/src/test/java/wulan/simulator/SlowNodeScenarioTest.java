@@ -422,6 +422,23 @@ class SlowNodeScenarioTest {
     assertThat(load.takeMaxWriteMillis()).isLessThan(8000);
   }
 
+  /** Each election would restart the delay of the slow node's rebuild. */
+  @Test
+  void stalledLinkOfASlowNodeCausesNoElection() {
+    SimulatedNode slowNode = dataNodes.getLast();
+    NodeAddress leader = cluster.findLeader().node().getAddress();
+    long term = getState().term();
+    startLoad(dataNodes.subList(0, 11), 20);
+    slowNode.getMachine().setSyncNanos(Nanos.ofSeconds(1));
+    runSeconds(25);
+
+    network.blockOneWay(leader, slowNode.getAddress());
+    runSeconds(8);
+
+    assertThat(getState().term()).isEqualTo(term);
+    assertThat(describeDamage()).isEqualTo(NO_DAMAGE);
+  }
+
   /** Handing over to any master that reaches a node which the leader does not would cycle. */
   @Test
   void mastersThatReachEquallyManyNodesKeepTheirLeader() {

@@ -112,13 +112,24 @@ final class ReachSurvey {
     return answerNanos.size();
   }
 
+  /**
+   * The leader counts these as reached, because the links of a congested node stall at random. One
+   * that it lastingly fails to reach goes offline.
+   */
+  private int countSilentSlowNodes() {
+    return (int)
+        state.nodes().values().stream()
+            .filter(node -> node.online() && node.slow() && !answerNanos.containsKey(node.getId()))
+            .count();
+  }
+
   private void handleReport(NodeIdentity sender, ReachReport report) {
     if (!localId.equals(raft.getStatus().leaderId())) {
       return;
     }
     extendSurvey();
     long nowNanos = lane.scheduler().getNanos();
-    int localCount = countReachedNodes();
+    int localCount = countReachedNodes() + countSilentSlowNodes();
     Superiority previous = superiorities.remove(sender.address());
     if (report.nodeCount() <= localCount) {
       return;

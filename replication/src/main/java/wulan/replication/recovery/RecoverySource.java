@@ -18,6 +18,7 @@ import wulan.replication.recovery.RecoveryMessages.CommittedHistory;
 import wulan.replication.recovery.RecoveryMessages.FileList;
 import wulan.replication.store.StoreDriver;
 import wulan.runtime.Callback;
+import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
@@ -31,6 +32,9 @@ import wulan.runtime.network.ByteChunk;
  * needs. Data loop only.
  */
 public final class RecoverySource {
+  /** Longer than the interval in which a copy repeats a refused request for the history. */
+  private static final long TERM_WAIT_NANOS = Nanos.ofSeconds(2);
+
   /** The ticks after which a target that answers no message loses its transfer and its lease. */
   private static final int MAX_SILENT_TICKS = 300;
 
@@ -158,6 +162,14 @@ public final class RecoverySource {
    */
   public void fetchHistory(
       NodeId senderId, RecoveryMessages.FetchHistory request, Callback<CommittedHistory> reply) {
+    if (request.allocationId() != 0 && !group.isActive()) {
+      // The sender repeats its request. Only a waiter makes an idle primary remove the failed
+      // copies that keep its term from being established.
+      group.awaitCondition(
+          group::isActive,
+          context.scheduler.getNanos() + TERM_WAIT_NANOS,
+          Callback.createCallback(_ -> {}, _ -> {}));
+    }
     CommittedHistory history = describeHistory();
     long allocationId =
         request.allocationId() != 0 ? request.allocationId() : findAllocationId(senderId);
