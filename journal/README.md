@@ -280,6 +280,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 
 - [Coalesced polling delayed timers and tasks](bugs/operations/coalesced-polling-delayed-tasks.md)
 - [A cold node ran out of heap](bugs/operations/cold-node-out-of-heap.md)
+- [A connection without a socket was closed off its event loop](bugs/operations/connection-closed-off-its-loop.md)
 - [A waiting write of a deleted credential got a 503 instead of a 401](bugs/operations/deleted-credential-during-a-lease-gap.md)
 - [Requests that passed their guards](bugs/operations/destructive-request-guards.md)
 - [The documented launcher command never joined the documented masters](bugs/operations/documented-launcher-command.md)

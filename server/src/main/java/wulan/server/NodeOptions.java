@@ -163,7 +163,7 @@ public final class NodeOptions {
 
   /** Returns whether the node belongs to a {@link WarmUp}, so that its data need not be durable. */
   boolean isTemporary() {
-    return sockets.directory() != null;
+    return sockets.usesDomainSockets();
   }
 
   /** Returns null for {@code auto}. */

@@ -92,8 +92,7 @@ public final class LaneNetwork implements Network {
 
   @Override
   public void sendMessage(NodeAddress destination, Message message) {
-    Invariants.checkInvariant(
-        scheduler.getLoop().inEventLoop(), "the %s lane was used off its loop", lane);
+    checkOnLoop();
     if (destination.equals(identity.address())) {
       scheduler.executeTask(() -> dispatchMessage(identity, message));
     } else {
@@ -217,6 +216,7 @@ public final class LaneNetwork implements Network {
   }
 
   void removeOpenConnection(Connection connection) {
+    checkOnLoop();
     openConnections.remove(connection);
   }
 
@@ -227,6 +227,11 @@ public final class LaneNetwork implements Network {
   /** Stops sending on {@code connection}, without reporting a disconnect. */
   void retireConnection(NodeAddress address, Connection connection) {
     connections.remove(address, connection);
+  }
+
+  private void checkOnLoop() {
+    Invariants.checkInvariant(
+        scheduler.getLoop().inEventLoop(), "the %s lane was used off its loop", lane);
   }
 
   private void scheduleSweep() {
@@ -289,7 +294,8 @@ public final class LaneNetwork implements Network {
                 .writeAndFlush(Preamble.encodePreamble(Preamble.PROTOCOL_VERSION, lane));
             activateConnection(connection, connecting.channel(), true);
           } else {
-            connection.close();
+            // If no socket could be created, Netty calls this listener on its global executor.
+            scheduler.executeTask(connection::close);
           }
         });
   }

@@ -23,16 +23,25 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.network.NodeAddress;
 
-/**
- * The sockets of a node, for the loops of {@link EventLoops}.
- *
- * @param directory null for TCP. Otherwise the node uses no port: an address means the Unix domain
- *     socket in this directory whose name is the port number
- */
-public record Sockets(@Nullable Path directory) {
+/** The sockets of a node, for the loops of {@link EventLoops}. */
+public class Sockets {
   public static final Sockets TCP = new Sockets(null);
 
   private static final int MAX_ACCEPTS_PER_ITERATION = 256;
+
+  private final @Nullable Path directory;
+
+  /**
+   * @param directory null for TCP. Otherwise the node uses no port: an address means the Unix domain
+   *     socket in this directory whose name is the port number
+   */
+  public Sockets(@Nullable Path directory) {
+    this.directory = directory;
+  }
+
+  public boolean usesDomainSockets() {
+    return directory != null;
+  }
 
   /** Blocks while it looks up a host name. */
   public SocketAddress resolveAddress(NodeAddress address) {

@@ -4,6 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.EventLoop;
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -83,6 +88,7 @@ class TransportTest {
   }
 
   private long idleTimeoutNanos = Nanos.ofSeconds(120);
+  private Sockets sockets = Sockets.TCP;
   private int formatVersion = FormatVersions.getLatest();
   private final List<NodeAddress> disconnectedAddresses = new CopyOnWriteArrayList<>();
 
@@ -118,7 +124,7 @@ class TransportTest {
             format,
             kind -> kind == Lane.Kind.DATA ? data : control,
             ChannelSecurity.PLAINTEXT,
-            Sockets.TCP,
+            sockets,
             idleTimeoutNanos);
     LaneNetwork network = transport.getNetwork(laneKind);
     network.addDisconnectListener(disconnectedAddresses::add);
@@ -448,6 +454,32 @@ class TransportTest {
     } catch (IOException | InterruptedException _) {
       // The test has closed the connection.
     }
+  }
+
+  @Test
+  void reportsADisconnectIfNoSocketCanBeCreated() throws Exception {
+    AtomicBoolean lacksDescriptors = new AtomicBoolean(true);
+    ChannelFactory<Channel> failingFactory =
+        () -> {
+          throw new ChannelException("Too many open files");
+        };
+    sockets =
+        new Sockets(null) {
+          @Override
+          public Bootstrap createBootstrap(EventLoop loop) {
+            return lacksDescriptors.get()
+                ? new Bootstrap().group(loop).channelFactory(failingFactory)
+                : super.createBootstrap(loop);
+          }
+        };
+    Node first = startNode(findFreeAddress());
+    Node second = startNode(findFreeAddress());
+    Echo echo = new Echo("a", new byte[0]);
+
+    assertThatThrownBy(() -> sendEcho(first, second.address, echo).join())
+        .hasMessageContaining(Rpc.DISCONNECTED);
+    lacksDescriptors.set(false);
+    assertThat(sendEcho(first, second.address, echo).join().text()).isEqualTo("a");
   }
 
   @Test
