@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import wulan.runtime.Failure;
+import wulan.runtime.task.PeriodicTasks;
 
 class ArchitectureTest {
   /** From the bottom up. A module imports only modules of the rows below its own. */
@@ -81,6 +82,21 @@ class ArchitectureTest {
     noClasses()
         .should()
         .dependOnClassesThat(resideInAnyPackage("org.apache.lucene.internal.."))
+        .check(CLASSES);
+  }
+
+  @Test
+  void noPeriodicTaskEndsAfterAnException() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("wulan.bench..")
+        .and()
+        .doNotBelongToAnyOf(PeriodicTasks.class)
+        .should()
+        .callCodeUnitWhere(
+            DescribedPredicate.<JavaCall<?>>describe(
+                "a periodic task bypasses PeriodicTasks",
+                call -> call.getName().matches("scheduleWithFixedDelay|scheduleAtFixedRate")))
         .check(CLASSES);
   }
 

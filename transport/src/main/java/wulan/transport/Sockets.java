@@ -32,8 +32,8 @@ public class Sockets {
   private final @Nullable Path directory;
 
   /**
-   * @param directory null for TCP. Otherwise the node uses no port: an address means the Unix domain
-   *     socket in this directory whose name is the port number
+   * @param directory null for TCP. Otherwise the node uses no port: an address means the Unix
+   *     domain socket in this directory whose name is the port number
    */
   public Sockets(@Nullable Path directory) {
     this.directory = directory;

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -13,7 +14,6 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntSupplier;
@@ -35,6 +35,7 @@ import wulan.runtime.budget.BackgroundBudget;
 import wulan.runtime.budget.WorkClass;
 import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.memory.MemoryBudgets;
+import wulan.runtime.task.PeriodicTasks;
 
 /**
  * Schedules the flushes, merges and garbage collections of a node's stores, and bounds the heap of
@@ -106,7 +107,9 @@ final class StoreMaintenance implements Closeable {
     int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
     flushPool = createPool("store-flush-", threadCount);
     mergePool = createPool("store-merge-", threadCount);
-    timer.scheduleWithFixedDelay(
+    PeriodicTasks.scheduleTask(
+        timer,
+        Duration.ofMillis(TICK_MILLIS),
         () -> {
           tick++;
           mergeBacklog =
@@ -115,10 +118,7 @@ final class StoreMaintenance implements Closeable {
           excessGarbageBytes =
               shards.stream().mapToLong(shard -> shard.collector.computeExcessBytes()).sum();
           shards.forEach(Shard::handleTick);
-        },
-        TICK_MILLIS,
-        TICK_MILLIS,
-        TimeUnit.MILLISECONDS);
+        });
   }
 
   IntSupplier getFormatVersion() {

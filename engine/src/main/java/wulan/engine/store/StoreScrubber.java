@@ -4,16 +4,17 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.engine.store.file.SectionReader;
 import wulan.runtime.budget.WorkClass;
+import wulan.runtime.task.PeriodicTasks;
 
 /**
  * Verifies the checksums of open stores in the background, so that corruption in data that nobody
@@ -44,8 +45,7 @@ final class StoreScrubber implements Closeable {
 
   /** Reads all files of the live collection {@code stores}, with a pause between passes. */
   StoreScrubber(Collection<LuceneShardStore> stores, long pauseMillis) {
-    executor.scheduleWithFixedDelay(
-        () -> scrubStores(stores), pauseMillis, pauseMillis, TimeUnit.MILLISECONDS);
+    PeriodicTasks.scheduleTask(executor, Duration.ofMillis(pauseMillis), () -> scrubStores(stores));
   }
 
   @Override

@@ -18,7 +18,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.engine.store.file.SectionReaderPool;
@@ -34,6 +33,7 @@ import wulan.runtime.network.Lane;
 import wulan.runtime.network.NodeAddress;
 import wulan.runtime.task.BlockingExecutor;
 import wulan.runtime.task.BlockingJob;
+import wulan.runtime.task.PeriodicTasks;
 import wulan.runtime.task.PriorityExecutor;
 import wulan.runtime.task.Scheduler;
 import wulan.transport.ChannelSecurity;
@@ -148,9 +148,7 @@ public final class ProcessRuntime implements NodeRuntime {
 
   /** Runs {@code task}, which can block, off the loops with {@code interval} between its runs. */
   public void scheduleMaintenance(Duration interval, Runnable task) {
-    var _ =
-        maintenance.scheduleWithFixedDelay(
-            task, interval.toNanos(), interval.toNanos(), TimeUnit.NANOSECONDS);
+    PeriodicTasks.scheduleTask(maintenance, interval, task);
   }
 
   public long getLoopStallCount() {

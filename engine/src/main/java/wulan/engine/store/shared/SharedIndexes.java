@@ -3,6 +3,7 @@ package wulan.engine.store.shared;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +13,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
@@ -29,6 +29,7 @@ import wulan.runtime.budget.BackgroundBudget;
 import wulan.runtime.codec.Feature;
 import wulan.runtime.memory.MemoryBudget;
 import wulan.runtime.memory.MemoryBudgets;
+import wulan.runtime.task.PeriodicTasks;
 
 /**
  * The shared indexes of a node, with their threads, their directory and their bounds on heap and
@@ -134,8 +135,7 @@ public final class SharedIndexes implements Closeable {
     }
     indexesByUuid.values().forEach(SharedIndex::startRestore);
     timer = Executors.newSingleThreadScheduledExecutor(threadFactories.apply("shared-timer"));
-    timer.scheduleWithFixedDelay(
-        this::handleTick, limits.tickMillis(), limits.tickMillis(), TimeUnit.MILLISECONDS);
+    PeriodicTasks.scheduleTask(timer, Duration.ofMillis(limits.tickMillis()), this::handleTick);
   }
 
   /** Makes an open store a candidate for its shared index, until {@code feed} is closed. */
