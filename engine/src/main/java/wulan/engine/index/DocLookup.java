@@ -24,8 +24,7 @@ public interface DocLookup {
   }
 
   /** Takes all steps of {@code lookups}. It is optional, and changes no result. */
-  static void runAll(DocLookup[] lookups) {
-    Prefetcher prefetcher = new Prefetcher();
+  static void runAll(DocLookup[] lookups, Prefetcher prefetcher) {
     for (boolean hasStep = true; hasStep; prefetcher.loadLines()) {
       hasStep = false;
       for (DocLookup lookup : lookups) {

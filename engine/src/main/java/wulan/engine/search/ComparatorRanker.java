@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.util.List;
-import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.LeafCollector;
 import org.apache.lucene.search.Scorable;
@@ -13,8 +12,8 @@ import wulan.api.search.Hits;
 import wulan.api.search.SearchAfter;
 import wulan.engine.column.SearchSegment;
 import wulan.engine.index.Cancellation;
+import wulan.engine.index.Column;
 import wulan.engine.index.DocSet;
-import wulan.engine.index.SegmentReader;
 import wulan.engine.plan.QueryPlan;
 import wulan.engine.store.ShardSnapshot;
 import wulan.runtime.memory.TaskMemory;
@@ -40,7 +39,7 @@ final class ComparatorRanker implements MatchRanker {
 
   private int currentOrdinal;
   private @Nullable ShardHitsCollector shardCollector;
-  private @Nullable LeafReaderContext leaf;
+  private @Nullable SearchSegment segment;
 
   ComparatorRanker(HitRanker ranker, int limit, @Nullable SearchAfter after) {
     this.ranker = ranker;
@@ -61,7 +60,7 @@ final class ComparatorRanker implements MatchRanker {
       currentOrdinal = shardOrdinal;
       shardCollector = new ShardHitsCollector(ranker, snapshot, shardOrdinal, limit, after, false);
     }
-    leaf = segment.getLeaf();
+    this.segment = segment;
   }
 
   @Override
@@ -69,9 +68,12 @@ final class ComparatorRanker implements MatchRanker {
     if (after == null
         && !needsScores()
         && ranker.getColumns().getFirst() instanceof KeywordSortColumn keyword) {
-      keyword.retainFirstDocs(SegmentReader.getIndex(requireNonNull(leaf)), docs, count, limit);
+      SearchSegment current = requireNonNull(segment);
+      Column tieKeys = ranker.getColumns().size() == 1 ? current.getSeqNos() : null;
+      keyword.retainFirstDocs(current.getIndex(), docs, count, limit, tieKeys);
     }
-    LeafCollector collector = requireNonNull(shardCollector).getLeafCollector(requireNonNull(leaf));
+    LeafCollector collector =
+        requireNonNull(shardCollector).getLeafCollector(requireNonNull(segment).getLeaf());
     collector.setScorer(score);
     DocIdSetIterator competitive = collector.competitiveIterator();
     if (competitive != null && !needsScores()) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.api.document.SourceFilter;
 import wulan.api.search.FetchOptions;
 import wulan.api.search.HitContent;
+import wulan.engine.index.Prefetcher;
 import wulan.engine.store.file.RingCache;
 import wulan.runtime.memory.NodeMemory;
 
@@ -78,6 +79,11 @@ final class HitCache {
             _ -> new HitCache(NEXT_FORMAT_ID.getAndIncrement()));
   }
 
+  /** Prepares {@link #findContent} for some results of {@link #computeKey}. */
+  static void prefetchEntries(long[] keys, Prefetcher prefetcher) {
+    ENTRIES.prefetchValues(keys, prefetcher);
+  }
+
   /** Returns what {@link #putContent} got for the document, with {@code indexName}, or null. */
   @Nullable HitContent findContent(long storeId, long seqNo, String indexName) {
     ByteBuffer entry = BUFFER.get().clear();
@@ -122,7 +128,7 @@ final class HitCache {
   }
 
   /** Never 0. Two documents can have the same key, so an entry also has its parts. */
-  private long computeKey(long storeId, long seqNo) {
+  long computeKey(long storeId, long seqNo) {
     return (storeId * 0xD6E8FEB86659FD93L + formatId * 0xCA5A826395121157L + seqNo) << 1 | 1;
   }
 

@@ -167,6 +167,13 @@ public final class HitFetcher {
             });
   }
 
+  /** Returns the key under which {@link #findCachedHit} looks for {@code hit}, or 0. */
+  long computeCacheKey(ShardSnapshot snapshot, Hit hit) {
+    return cache == null || hasExtras
+        ? 0
+        : cache.computeKey(snapshot.getFeed().getStoreId(), hit.seqNo());
+  }
+
   /** As {@link #fetchHit(ShardSnapshot, Hit)} without reading {@code hit.doc()}, or null. */
   @Nullable Hit findCachedHit(ShardSnapshot snapshot, Hit hit) {
     HitContent content =

@@ -15,8 +15,8 @@ import wulan.api.search.SearchBody;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.document.Similarities;
-import wulan.engine.index.Cancellation;
 import wulan.engine.index.DocLookup;
+import wulan.engine.index.Prefetcher;
 import wulan.engine.query.QueryCompiler;
 import wulan.engine.store.ShardSnapshot;
 import wulan.engineapi.search.NodeSearcher.Shard;
@@ -29,9 +29,6 @@ final class IndexFetch {
   interface Explainer {
     Explanation explainDocument(IndexSearcher searcher, int doc, float score) throws IOException;
   }
-
-  /** Bounds the cache lines that one batch of lookups loads before it uses them. */
-  private static final int MAX_LOOKUP_COUNT = 64;
 
   private final ShardSearchRequest job;
   private final Similarities similarities;
@@ -99,25 +96,27 @@ final class IndexFetch {
   }
 
   /** Returns {@code hits}, which are of {@code shards}, without {@link Hit#UNRESOLVED_DOC}. */
-  static List<Hit> resolveDocs(List<Shard> shards, List<Hit> hits) throws IOException {
-    List<Hit> resolved = new ArrayList<>(hits);
-    for (int start = 0; start < hits.size(); start += MAX_LOOKUP_COUNT) {
-      DocLookup[] lookups = new DocLookup[Math.min(MAX_LOOKUP_COUNT, hits.size() - start)];
-      Cancellation.getCurrent().countSteps(lookups.length);
-      for (int i = 0; i < lookups.length; i++) {
-        Hit hit = hits.get(start + i);
-        lookups[i] =
-            hit.doc() != Hit.UNRESOLVED_DOC
-                ? DocLookup.wrapDoc(hit.doc())
-                : LuceneNodeSearcher.getSnapshot(LuceneNodeSearcher.findShard(shards, hit))
-                    .startRootLookup(hit.seqNo());
-      }
-      DocLookup.runAll(lookups);
-      for (int i = 0; i < lookups.length; i++) {
-        resolved.set(start + i, hits.get(start + i).withDoc(lookups[i].findDoc()));
-      }
+  static List<Hit> resolveDocs(List<Shard> shards, List<Hit> hits, Prefetcher prefetcher)
+      throws IOException {
+    DocLookup[] lookups = new DocLookup[hits.size()];
+    for (int i = 0; i < lookups.length; i++) {
+      Hit hit = hits.get(i);
+      lookups[i] =
+          hit.doc() != Hit.UNRESOLVED_DOC
+              ? DocLookup.wrapDoc(hit.doc())
+              : LuceneNodeSearcher.getSnapshot(LuceneNodeSearcher.findShard(shards, hit))
+                  .startRootLookup(hit.seqNo());
+    }
+    DocLookup.runAll(lookups, prefetcher);
+    List<Hit> resolved = new ArrayList<>(lookups.length);
+    for (int i = 0; i < lookups.length; i++) {
+      resolved.add(hits.get(i).withDoc(lookups[i].findDoc()));
     }
     return resolved;
+  }
+
+  long computeCacheKey(Shard shard, Hit hit) {
+    return fetcher.computeCacheKey(LuceneNodeSearcher.getSnapshot(shard), hit);
   }
 
   /** As {@link #fetchHit} for a hit that can be unresolved, or null if it is not cached. */

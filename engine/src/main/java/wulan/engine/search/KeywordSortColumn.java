@@ -14,9 +14,12 @@ import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.SortField;
 import org.apache.lucene.search.SortedSetSelector;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.LongHeap;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.SortKey;
 import wulan.engine.document.SchemaField;
+import wulan.engine.index.Column;
+import wulan.engine.index.DocCursor;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.SegmentIndex;
 import wulan.engine.index.TermSortField;
@@ -98,8 +101,12 @@ record KeywordSortColumn(SortKey.Field key, @Nullable SchemaField field) impleme
   /**
    * Removes from {@code docs} documents that at least {@code limit} of them precede, by reading the
    * postings of the first terms. It gives up if {@code docs} are too sparse for that to pay.
+   *
+   * @param tieKeys orders the documents of one term, or is null if further sort keys do
    */
-  void retainFirstDocs(SegmentIndex index, DocSet docs, int count, int limit) throws IOException {
+  void retainFirstDocs(
+      SegmentIndex index, DocSet docs, int count, int limit, @Nullable Column tieKeys)
+      throws IOException {
     Terms terms = field == null || !field.isIndexed() ? null : index.findTerms(getPath());
     if (terms == null
         || !index.hasTermOrdinals()
@@ -113,6 +120,7 @@ record KeywordSortColumn(SortKey.Field key, @Nullable SchemaField field) impleme
       return;
     }
     DocSet firstDocs = Workspace.getCurrent().acquireEmptySet(docs);
+    DocSet termDocs = Workspace.getCurrent().acquireSet();
     TermsEnum cursor = terms.iterator();
     int foundCount = 0;
     for (long step = 0; step < terms.size() && foundCount < limit; step++) {
@@ -122,17 +130,40 @@ record KeywordSortColumn(SortKey.Field key, @Nullable SchemaField field) impleme
         break;
       }
       PostingsEnum postings = cursor.postings(null, PostingsEnum.NONE);
+      termDocs.clearWithSpan(docs);
+      int termDocCount = 0;
       while (postings.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
         if (docs.containsDoc(postings.docID()) && !firstDocs.containsDoc(postings.docID())) {
-          firstDocs.addDoc(postings.docID());
-          foundCount++;
+          termDocs.addDoc(postings.docID());
+          termDocCount++;
         }
       }
+      if (tieKeys != null && termDocCount > limit - foundCount) {
+        retainLowestKeys(termDocs, tieKeys, limit - foundCount);
+      }
+      firstDocs.unionSet(termDocs);
+      foundCount += termDocCount;
     }
     if (foundCount >= limit) {
       docs.intersectSet(firstDocs);
     }
+    Workspace.getCurrent().returnSet(termDocs);
     Workspace.getCurrent().returnSet(firstDocs);
+  }
+
+  /** Keeps the {@code keptCount} of {@code docs} that have the lowest {@code keys}. */
+  private static void retainLowestKeys(DocSet docs, Column keys, int keptCount) {
+    // The heap keeps its highest elements, so it is given the complements.
+    LongHeap lowestKeys = new LongHeap(keptCount);
+    Workspace.Batch batch = Workspace.getCurrent().acquireBatch();
+    DocCursor cursor = batch.cursor.resetCursor(docs);
+    for (int count = cursor.readValues(keys); count > 0; count = cursor.readValues(keys)) {
+      for (int i = 0; i < count; i++) {
+        lowestKeys.insertWithOverflow(~cursor.values[i]);
+      }
+    }
+    Workspace.getCurrent().returnBatch(batch);
+    keys.retainRange(docs, Long.MIN_VALUE, ~lowestKeys.top());
   }
 
   private boolean hasSubstitute() {

@@ -17,6 +17,7 @@ import wulan.engine.index.Column;
 import wulan.engine.index.DocLookup;
 import wulan.engine.index.Prefetcher;
 import wulan.engine.index.SegmentReader;
+import wulan.engine.store.segment.DiskSegment;
 import wulan.engine.store.segment.Segment;
 import wulan.engine.store.segment.SegmentList;
 import wulan.engine.store.segment.SegmentView;
@@ -241,6 +242,11 @@ final class StoreSnapshot implements ShardSnapshot {
     private final int leaf;
     private final DocLookup firstDoc;
 
+    /** The result of {@link #firstDoc}, once {@link #recordStep} is positive. */
+    private int doc;
+
+    private int recordStep;
+
     RootLookup(long seqNo, int leaf, DocLookup firstDoc) {
       this.seqNo = seqNo;
       this.leaf = leaf;
@@ -249,12 +255,23 @@ final class StoreSnapshot implements ShardSnapshot {
 
     @Override
     public boolean takeStep(@Nullable Prefetcher prefetcher) {
-      return firstDoc.takeStep(prefetcher);
+      if (recordStep == 0) {
+        if (firstDoc.takeStep(prefetcher)) {
+          return true;
+        }
+        doc = firstDoc.findDoc();
+      }
+      // The caller reads the document next.
+      int step = recordStep++;
+      return prefetcher != null
+          && doc >= 0
+          && leafViews.get(leaf).segment() instanceof DiskSegment file
+          && file.prefetchDocument(doc, step, prefetcher);
     }
 
     @Override
     public int findDoc() {
-      int doc = firstDoc.findDoc();
+      doc = recordStep > 0 ? doc : firstDoc.findDoc();
       if (doc < 0) {
         // The bounds of a column can be wider than its values.
         try {

@@ -42,7 +42,11 @@ class KeywordSortColumnTest {
     try (DirectoryReader reader = DirectoryReader.open(directory)) {
       new KeywordSortColumn(key, field)
           .retainFirstDocs(
-              new DecodedLuceneIndex(reader.leaves().getFirst().reader()), docs, DOC_COUNT, 1);
+              new DecodedLuceneIndex(reader.leaves().getFirst().reader()),
+              docs,
+              DOC_COUNT,
+              1,
+              null);
     }
 
     assertThat(docs.containsDoc(0)).isTrue();

@@ -17,6 +17,7 @@ import wulan.api.search.Hit;
 import wulan.api.search.SearchBody;
 import wulan.dsl.search.SearchBodyParser;
 import wulan.engine.document.IndexSchemas;
+import wulan.engine.index.Prefetcher;
 import wulan.engine.store.LuceneStoreProvider;
 import wulan.engine.store.TestIndices;
 import wulan.engineapi.search.NodeSearcher;
@@ -190,7 +191,7 @@ final class SearchedGroup {
 
   private static PartialResult resolveDocs(PartialResult result, List<Shard> shards)
       throws IOException {
-    return result.withHits(IndexFetch.resolveDocs(shards, result.hits().hits()));
+    return result.withHits(IndexFetch.resolveDocs(shards, result.hits().hits(), new Prefetcher()));
   }
 
   private void compareParts(

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import wulan.engine.document.IndexSchemas;
+import wulan.engine.index.Prefetcher;
 import wulan.engine.index.format.FilterStatistics;
 import wulan.engine.store.LuceneStoreProvider;
 import wulan.engine.store.TestIndices;
@@ -105,7 +106,7 @@ class SortedSegmentTest {
     SearchedGroup.assertEqualResults(
         job.body(),
         PartialResult.mergeResults(job.body(), parts),
-        actual.withHits(IndexFetch.resolveDocs(shards, actual.hits().hits())),
+        actual.withHits(IndexFetch.resolveDocs(shards, actual.hits().hits(), new Prefetcher())),
         json);
   }
 

@@ -7,6 +7,7 @@ import java.lang.foreign.ValueLayout;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import wulan.engine.index.Prefetcher;
 import wulan.engineapi.store.ReadFailedException;
 import wulan.runtime.disk.CorruptDataException;
 
@@ -16,6 +17,7 @@ import wulan.runtime.disk.CorruptDataException;
  */
 public final class CachedFrames implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(CachedFrames.class);
+  private static final int PREFETCHED_BYTES = 320;
 
   private final ReadableFile file;
   private final Section section;
@@ -50,6 +52,15 @@ public final class CachedFrames implements Closeable {
    */
   public @Nullable ByteSource findSource() {
     return section.findMemory() == null ? null : this::readBytes;
+  }
+
+  /** Queues the start of the frame at {@code offset} of the file, if there is a copy. */
+  public void prefetchFrame(long offset, Prefetcher prefetcher) {
+    MemorySegment memory = section.findMemory();
+    if (memory != null) {
+      long start = offset - startOffset;
+      prefetcher.addRange(memory, start, Math.min(section.getLength(), start + PREFETCHED_BYTES));
+    }
   }
 
   private byte[] readBytes(long offset, int length) throws IOException {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.concurrent.atomic.AtomicLong;
+import wulan.engine.index.Prefetcher;
 
 /**
  * A cache of short byte strings outside the heap, in which the newest entries overwrite the oldest.
@@ -22,6 +23,7 @@ public final class RingCache {
   private static final int HEADER_BYTES = CHECKSUM_OFFSET + Integer.BYTES;
   private static final int ALIGNMENT_BYTES = 64;
   private static final int BYTES_PER_SLOT = 256;
+  private static final int PREFETCHED_BYTES = 512;
 
   /** A slot has a few bits of its key's hash, which save most misses the read of an entry. */
   private static final int TAG_BITS = 4;
@@ -55,8 +57,8 @@ public final class RingCache {
    */
   public int readValue(long key, byte[] target) {
     long hash = computeHash(key);
-    int slot = slots.getAtIndex(ValueLayout.JAVA_INT, Math.unsignedMultiplyHigh(hash, slotCount));
-    long offset = (long) (slot >>> TAG_BITS) * ALIGNMENT_BYTES;
+    int slot = readSlot(hash);
+    long offset = getOffset(slot);
     if ((slot & TAG_MASK) != computeTag(hash) || ring.get(ValueLayout.JAVA_LONG, offset) != key) {
       return -1;
     }
@@ -67,6 +69,29 @@ public final class RingCache {
     }
     MemorySegment.copy(ring, ValueLayout.JAVA_BYTE, offset + HEADER_BYTES, target, 0, length);
     return checksum == computeChecksum(hash, target, length) ? length : -1;
+  }
+
+  /** Loads the entries of {@code keys} into the processor's cache, with overlapping misses. */
+  public void prefetchValues(long[] keys, Prefetcher prefetcher) {
+    int[] keySlots = new int[keys.length];
+    for (int i = 0; i < keys.length; i++) {
+      keySlots[i] = readSlot(computeHash(keys[i]));
+    }
+    for (int i = 0; i < keys.length; i++) {
+      if ((keySlots[i] & TAG_MASK) == computeTag(computeHash(keys[i]))) {
+        long offset = getOffset(keySlots[i]);
+        prefetcher.addRange(ring, offset, offset + PREFETCHED_BYTES);
+      }
+    }
+    prefetcher.loadLines();
+  }
+
+  private int readSlot(long hash) {
+    return slots.getAtIndex(ValueLayout.JAVA_INT, Math.unsignedMultiplyHigh(hash, slotCount));
+  }
+
+  private static long getOffset(int slot) {
+    return (long) (slot >>> TAG_BITS) * ALIGNMENT_BYTES;
   }
 
   /** Keeps the first {@code length} bytes of {@code value}, at most {@link #MAX_VALUE_BYTES}. */

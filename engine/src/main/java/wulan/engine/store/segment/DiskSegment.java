@@ -20,6 +20,7 @@ import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.index.Prefetcher;
 import wulan.engine.index.SegmentIndex;
 import wulan.engine.index.SegmentReader;
 import wulan.engine.index.format.StoredIndex;
@@ -364,6 +365,14 @@ public final class DiskSegment extends Segment {
     int record = getRootRecord(doc);
     // The head is copied out of the record's bytes.
     return StoredRecord.readHead(2L * getRecordLength(record), () -> readRecord(record, true));
+  }
+
+  /**
+   * Queues what {@link #readDocument} reads in its dependent step {@code step}, counted from 0.
+   * Returns false if there is no such step, or its data is not in memory.
+   */
+  public boolean prefetchDocument(int doc, int step, Prefetcher prefetcher) {
+    return tables.prefetchRecord(doc, step, cachedRecords, prefetcher);
   }
 
   @Override

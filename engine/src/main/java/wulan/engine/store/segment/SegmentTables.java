@@ -3,6 +3,9 @@ package wulan.engine.store.segment;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -11,6 +14,8 @@ import java.util.Set;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.store.RandomAccessInput;
 import org.apache.lucene.util.StringHelper;
+import wulan.engine.index.Prefetcher;
+import wulan.engine.store.file.CachedFrames;
 import wulan.engine.store.file.Section;
 
 /**
@@ -28,7 +33,13 @@ public final class SegmentTables {
 
   public static final String SECTION = "tables";
 
+  private static final ValueLayout.OfInt INT =
+      ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+  private static final ValueLayout.OfLong LONG =
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+
   private final SegmentLayout layout;
+  private final Section section;
   private final RandomAccessInput input;
   private final long recordOffsetsOffset;
   private final long docsByRecordOffset;
@@ -36,6 +47,7 @@ public final class SegmentTables {
 
   SegmentTables(SegmentLayout layout, Section section, boolean isLayout2) throws IOException {
     this.layout = layout;
+    this.section = section;
     input = section.openInput().randomAccessSlice(0, section.getLength());
     recordOffsetsOffset = (long) Long.BYTES * layout.slotCount();
     docsByRecordOffset =
@@ -84,6 +96,30 @@ public final class SegmentTables {
 
   int getRecord(int doc) throws IOException {
     return input.readInt(recordsByDocOffset + (long) Integer.BYTES * doc);
+  }
+
+  /** See {@link DiskSegment#prefetchDocument}. */
+  boolean prefetchRecord(int doc, int step, CachedFrames records, Prefetcher prefetcher) {
+    MemorySegment memory = step > 2 ? null : section.findMemory();
+    if (memory == null) {
+      return false;
+    }
+    long recordOffset = recordsByDocOffset + (long) Integer.BYTES * doc;
+    if (step == 0) {
+      prefetcher.addAddress(memory, recordOffset);
+      return true;
+    }
+    int record = memory.get(INT, recordOffset);
+    if (record == Segment.NONE) {
+      return false;
+    }
+    long offsetOffset = recordOffsetsOffset + (long) Long.BYTES * record;
+    if (step == 1) {
+      prefetcher.addRange(memory, offsetOffset, offsetOffset + 2 * Long.BYTES);
+    } else {
+      records.prefetchFrame(memory.get(LONG, offsetOffset), prefetcher);
+    }
+    return true;
   }
 
   static int computeHash(String id, int seed) {
