@@ -127,7 +127,8 @@ final class NodeAssembly implements Closeable {
             runtime,
             clusterService.getClusterView(),
             services.getAdminClient(),
-            clusterService::getStats);
+            clusterService::getStats,
+            () -> stores != null && stores.getSharedIndexes().hasReturningShard());
     registerRoutes(runtime, options, schemas, adminContext);
     metrics = new NodeMetrics(runtime, adminContext);
     new NodeStatsRoutes(adminContext, runtime, metrics).registerRoutes(router);

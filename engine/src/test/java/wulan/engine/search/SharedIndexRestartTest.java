@@ -163,6 +163,26 @@ class SharedIndexRestartTest {
   }
 
   @Test
+  void reportsAShardAsReturningUntilItIsServed() throws IOException {
+    startNode();
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      writeDocuments(shard, "id", DOC_COUNT, "sofa");
+      group.getStore(shard).commitStore(new byte[0]);
+    }
+    writeDocuments(0, "uncommitted", 1, "sofa");
+    searchUntilServed();
+    provider.close();
+    startNode();
+
+    waitUntil(() -> getStats().shardCount() == SHARD_COUNT - 1);
+    assertThat(provider.getSharedIndexes().hasReturningShard()).isTrue();
+
+    writeDocuments(0, "uncommitted", 1, "sofa");
+    waitUntil(() -> !provider.getSharedIndexes().hasReturningShard());
+    assertThat(getStats().shardCount()).isEqualTo(SHARD_COUNT);
+  }
+
+  @Test
   void appliesOnlyTheEditsThatItsFilesLack() throws IOException {
     buildIndex();
     provider.close();

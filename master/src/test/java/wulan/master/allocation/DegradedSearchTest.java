@@ -3,9 +3,12 @@ package wulan.master.allocation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -55,12 +58,20 @@ class DegradedSearchTest {
             .orElseThrow();
     RandomGenerator random = new SplittableRandom(1);
     Map<NodeId, Integer> shardCounts = new TreeMap<>();
+    Map<NodeId, Set<BitSet>> subsetsByNode = new TreeMap<>();
     for (int search = 0; search < SEARCH_COUNT; search++) {
       Map<NodeId, Double> weights = new TreeMap<>();
       state.nodes().keySet().forEach(node -> weights.put(node, random.nextDouble(1, 1.5)));
       ShardCover.selectNodes(candidates, firstIndex, weights::get)
-          .forEach((node, shards) -> shardCounts.merge(node, shards.cardinality(), Integer::sum));
+          .forEach(
+              (node, shards) -> {
+                shardCounts.merge(node, shards.cardinality(), Integer::sum);
+                subsetsByNode.computeIfAbsent(node, _ -> new HashSet<>()).add(shards);
+              });
     }
+    assertThat(subsetsByNode.values())
+        .as("a shared index remembers 7 subsets")
+        .allMatch(subsets -> subsets.size() <= 7);
     return (double) Collections.max(shardCounts.values()) / SEARCH_COUNT / candidates.size();
   }
 }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -34,12 +35,17 @@ import wulan.state.MasterClient;
 import wulan.state.MasterRequest;
 import wulan.state.node.NodeInfo;
 
-/** What the administrative handlers use of their node. Methods that take a request parse it. */
+/**
+ * What the administrative handlers use of their node. Methods that take a request parse it.
+ *
+ * @param hasReturningShard whether a copy is searched slowly until it returns to its shared index
+ */
 public record AdminContext(
     NodeRuntime runtime,
     ClusterView clusterView,
     MasterClient masterClient,
-    Supplier<ClusterStats> clusterStats) {
+    Supplier<ClusterStats> clusterStats,
+    BooleanSupplier hasReturningShard) {
 
   private static final long DEFAULT_TIMEOUT_NANOS = Nanos.ofSeconds(30);
 

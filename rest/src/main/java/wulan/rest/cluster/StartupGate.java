@@ -19,7 +19,10 @@ final class StartupGate {
   private static final long CHECK_INTERVAL_NANOS = Nanos.ofMillis(250);
   private static final int CHECKS_PER_LOG_LINE = 40;
 
-  /** Bounds the wait for an election or a promotion, which may need a node that is not started. */
+  /**
+   * Bounds the wait for an election or a promotion, which may need a node that is not started, and
+   * for the shared indexes.
+   */
   private static final long STALL_TIMEOUT_NANOS = Nanos.ofSeconds(10);
 
   private final AdminContext context;
@@ -60,6 +63,9 @@ final class StartupGate {
       lastProgressNanos = nowNanos;
     } else if (reason == null) {
       reason = RestartRules.findPendingPromotion(state, node);
+    }
+    if (reason == null && context.hasReturningShard().getAsBoolean()) {
+      reason = "the node is restoring its shared indexes";
     }
     if (reason != null && nowNanos - lastProgressNanos < STALL_TIMEOUT_NANOS) {
       return reason;

@@ -109,29 +109,34 @@ public final class ShardCover {
   }
 
   /**
-   * Divides the shards that several chosen nodes hold in proportion to their weights, which needs
-   * no further request. Otherwise the first pick would serve all of its shards, and while some
-   * shards have one copy, it is the same node in every search.
+   * Gives the shards that two chosen nodes both hold to the one that then has less to do, which
+   * needs no further request. Otherwise the first pick would serve all of its shards, and while
+   * some shards have one copy, it is the same node in every search. They move together, because a
+   * node's shared index is fast only for subsets of its shards that recur.
    */
   private static <N> void spreadSharedShards(
       List<List<N>> candidates, Map<N, BitSet> cover, ToDoubleFunction<N> weights) {
-    Map<N, Double> shardCosts = new HashMap<>();
-    cover.keySet().forEach(node -> shardCosts.put(node, 1 / weights.applyAsDouble(node)));
     cover.forEach(
         (owner, shards) -> {
-          double ownerCost = requireNonNull(shardCosts.get(owner));
+          Map<N, BitSet> sharedShardsByNode = new LinkedHashMap<>();
           for (int i = shards.nextSetBit(0); i >= 0; i = shards.nextSetBit(i + 1)) {
             for (N node : candidates.get(i)) {
-              BitSet otherShards = cover.get(node);
-              if (otherShards != null
-                  && (otherShards.cardinality() + 1) * requireNonNull(shardCosts.get(node))
-                      < shards.cardinality() * ownerCost) {
-                shards.clear(i);
-                otherShards.set(i);
+              if (!node.equals(owner) && cover.containsKey(node)) {
+                sharedShardsByNode.computeIfAbsent(node, _ -> new BitSet()).set(i);
                 break;
               }
             }
           }
+          sharedShardsByNode.forEach(
+              (node, sharedShards) -> {
+                BitSet otherShards = requireNonNull(cover.get(node));
+                if ((otherShards.cardinality() + sharedShards.cardinality())
+                        / weights.applyAsDouble(node)
+                    < shards.cardinality() / weights.applyAsDouble(owner)) {
+                  shards.andNot(sharedShards);
+                  otherShards.or(sharedShards);
+                }
+              });
         });
     cover.values().removeIf(BitSet::isEmpty);
   }

@@ -223,6 +223,12 @@ public final class SharedIndex {
     return !restoredNames.isEmpty() || smallImportScheduled.get();
   }
 
+  boolean hasReturningShard() {
+    return shardsByFeed.values().stream()
+        .map(shard -> shard.feed)
+        .anyMatch(feed -> feed.isCovered() && !feed.isAwaitingImport() && !feed.isImported());
+  }
+
   /** Returns whether the index has no open store and no file. */
   boolean isEmpty() {
     return restoredNames.isEmpty() && state == null && shardsByFeed.isEmpty();

@@ -194,6 +194,11 @@ public final class SharedIndexes implements Closeable {
     }
   }
 
+  /** Returns whether an open store waits for its return to a shared index. Never blocks. */
+  public boolean hasReturningShard() {
+    return indexesByUuid.values().stream().anyMatch(SharedIndex::hasReturningShard);
+  }
+
   boolean isRestoring() {
     return indexesByUuid.values().stream().anyMatch(SharedIndex::isRestoring);
   }
