@@ -113,6 +113,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [Status page](decisions/status-page.md)
 - [Corruption of an open store](decisions/store-corruption.md)
 - [Suggesters scan the dictionary without building automata](decisions/suggesters.md)
+- [The slowest 1% near saturation](decisions/tail-latency-near-saturation.md)
 - [A mutable tail segment instead of an IndexWriter](decisions/tail-segment.md)
 - [Four field types as variants of existing ones, and source filters on output](decisions/type-variants.md)
 - [Clusters that need no tuning](decisions/vector-clusters.md)

@@ -183,6 +183,29 @@ class SharedIndexRestartTest {
   }
 
   @Test
+  void importsAnArrivingCopyBeforeASearchNamesIt() throws IOException {
+    startNode();
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      writeDocuments(shard, "id", DOC_COUNT, "sofa");
+      group.getStore(shard).commitStore(new byte[0]);
+    }
+    group.getStore(0).close();
+    waitUntil(
+        () -> {
+          List<Shard> shards =
+              group.acquireShards(group.listShardNumbers().subList(1, SHARD_COUNT));
+          group.getSearcher().searchShards(SearchedGroup.parseJob(ALL_DOCUMENTS), shards, () -> {});
+          SearchedGroup.releaseShards(shards);
+          return getStats().shardCount() == SHARD_COUNT - 1;
+        });
+
+    group.openShard(0);
+
+    waitUntil(() -> getStats().shardCount() == SHARD_COUNT);
+    assertThat(countSharedHits("sofa")).isEqualTo(SHARD_COUNT * DOC_COUNT);
+  }
+
+  @Test
   void appliesOnlyTheEditsThatItsFilesLack() throws IOException {
     buildIndex();
     provider.close();

@@ -42,7 +42,7 @@ public final class SharedIndex {
     final MemberStore store;
     final RetryDelay importDelay = new RetryDelay(limits.retryTickCount());
 
-    /** Whether a search has named it together with another shard. */
+    /** Whether a search has named it together with another shard, or it has joined such shards. */
     volatile boolean requested;
 
     /** Whether the index has most of its documents as those of a dormant member. */
@@ -200,6 +200,11 @@ public final class SharedIndex {
     shardsByFeed.put(feed, shard);
     SharedState current = state;
     if (current != null) {
+      // A copy that has arrived is about to be searched, and would first be merged and reordered.
+      shard.requested =
+          current.getServedCount() > 0
+              && store.getMaxDoc() > 0
+              && current.findDormantMember(number) == null;
       shard.updateCoverage(current);
       scheduleSmallImport(current);
     }
@@ -327,6 +332,9 @@ public final class SharedIndex {
       for (LocalShard shard : shardsByFeed.values()) {
         shard.updateCoverage(current);
       }
+      if (!listDueShards(current).isEmpty()) {
+        node.recordWaitingImport();
+      }
       scheduleSmallImport(current);
       boolean isIdle = node.getTick() - lastWriteTick >= WRITE_IDLE_TICK_COUNT;
       scheduleDueFlush(
@@ -405,18 +413,23 @@ public final class SharedIndex {
 
   /**
    * Returns the due shards that do not wait for the node's large task: the returning ones, or else
-   * the others if they are small together, as a copy that has moved to the node is.
+   * the others if they are small together, as a copy that has moved to the node is. A large merge
+   * can take minutes, so during one any small shard is imported by itself.
    */
   private List<LocalShard> listSmallImports(SharedState target) {
     List<LocalShard> dueShards =
         listDueShards(target).stream().filter(shard -> !shard.oversized).toList();
     List<LocalShard> returningShards = dueShards.stream().filter(shard -> shard.returning).toList();
-    return returningShards.isEmpty()
-            && target.getServedCount() > 0
-            && dueShards.stream().mapToLong(shard -> shard.store.getMaxDoc()).sum()
-                <= planner.getMaxSmallDocCount()
+    if (!returningShards.isEmpty() || target.getServedCount() == 0) {
+      return returningShards;
+    }
+    long maxDocCount = planner.getMaxSmallDocCount();
+    return dueShards.stream().mapToLong(shard -> shard.store.getMaxDoc()).sum() <= maxDocCount
         ? dueShards
-        : returningShards;
+        : dueShards.stream()
+            .filter(shard -> node.runsLargeMerge && shard.store.getMaxDoc() <= maxDocCount)
+            .limit(1)
+            .toList();
   }
 
   private List<LocalShard> listDueShards(SharedState target) {
@@ -446,8 +459,17 @@ public final class SharedIndex {
     if (!writer.state().preloadFiles()) {
       shardsByFeed.values().forEach(shard -> shard.store.evictUnsearchedIndex());
     }
-    return writer.mergeSegments(
-        WorkClass.ROUTINE_MERGE, views -> planner.selectLargeMerge(views, filterStatistics));
+    try {
+      return writer.mergeSegments(
+          WorkClass.ROUTINE_MERGE,
+          views -> {
+            List<SharedView> inputs = planner.selectLargeMerge(views, filterStatistics);
+            node.runsLargeMerge = !inputs.isEmpty();
+            return inputs;
+          });
+    } finally {
+      node.runsLargeMerge = false;
+    }
   }
 
   /**

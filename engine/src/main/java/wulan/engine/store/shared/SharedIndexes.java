@@ -89,6 +89,9 @@ public final class SharedIndexes implements Closeable {
 
   volatile @Nullable Exception lastFailure;
 
+  /** Written by the thread of {@link #largeTaskPool}. */
+  volatile boolean runsLargeMerge;
+
   private final SharedLimits limits;
   private final StoreFiles files;
   private final BackgroundBudget budget;
@@ -106,6 +109,7 @@ public final class SharedIndexes implements Closeable {
 
   private volatile boolean enabled = true;
   private volatile long tick;
+  private volatile long waitingImportTick = Long.MIN_VALUE;
   private volatile int builtIndexCount;
 
   /** Starts to restore the indexes that an earlier process has left in {@code files}. */
@@ -197,6 +201,15 @@ public final class SharedIndexes implements Closeable {
   /** Returns whether an open store waits for its return to a shared index. Never blocks. */
   public boolean hasReturningShard() {
     return indexesByUuid.values().stream().anyMatch(SharedIndex::hasReturningShard);
+  }
+
+  /** Records that a shard is due for an import at this tick. */
+  void recordWaitingImport() {
+    waitingImportTick = tick;
+  }
+
+  boolean hasWaitingImport() {
+    return waitingImportTick >= tick - 1;
   }
 
   boolean isRestoring() {

@@ -17,7 +17,7 @@ record SharedWriter(
   /** A state with more segments shows that its merges have fallen behind the writes. */
   private static final int MAX_SEGMENT_COUNT = 24;
 
-  /** With more, routine merges get the whole background budget. */
+  /** With more, or while an import waits, routine merges get the whole background budget. */
   private static final int MAX_ROUTINE_SEGMENT_COUNT = 10;
 
   /** Runs the merge that {@code selector} picks; returns false if it picks none. */
@@ -94,7 +94,8 @@ record SharedWriter(
     if (segmentCount > MAX_SEGMENT_COUNT) {
       return WorkClass.URGENT;
     }
-    return workClass == WorkClass.ROUTINE_MERGE && segmentCount > MAX_ROUTINE_SEGMENT_COUNT
+    return workClass == WorkClass.ROUTINE_MERGE
+            && (segmentCount > MAX_ROUTINE_SEGMENT_COUNT || node.hasWaitingImport())
         ? WorkClass.MERGE
         : workClass;
   }
