@@ -413,6 +413,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A repeated first scroll ID can skip a page](bugs/search/repeated-first-scroll-id.md)
 - [An ordinary facet passed the response limit and lost shards](bugs/search/response-limit-dropped-shards.md)
 - [A bound was not converted as the stored value is](bugs/search/rounded-and-infinite-bounds.md)
+- [A nested query lost its matches after a failed script](bugs/search/scorer-after-a-failed-script.md)
 - [A scroll looked expired while its node was paused](bugs/search/scroll-of-a-paused-node.md)
 - [A scroll over two numeric types skipped hits or never ended](bugs/search/scroll-over-mixed-numeric-types.md)
 - [A search missed an acknowledged write that added a field](bugs/search/search-with-outdated-mapping.md)

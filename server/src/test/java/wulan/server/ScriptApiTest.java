@@ -110,6 +110,101 @@ class ScriptApiTest {
     }
   }
 
+  /** With a minimum of two clauses, Lucene runs each clause ahead to its next match. */
+  @Test
+  void ignoresTheFailuresOfDocumentsOfAnotherLevel() {
+    cluster.sendExpecting(
+        200,
+        "PUT",
+        "/levels",
+        "{'mappings':{'properties':{'offers':{'type':'nested','properties':{'amount':{'type':'long'}}},'price':{'type':'long'},'query':{'type':'percolator'}}}}");
+    String cheap = "{'offers':[{'amount':1}],'price':1}";
+    String costly = "{'offers':[{'amount':9},{'amount':1}],'price':9}";
+    cluster.sendExpecting(201, "PUT", "/levels/_doc/cheap", cheap);
+    cluster.sendExpecting(201, "PUT", "/levels/_doc/costly", costly);
+    for (String script :
+        List.of(
+            "{'script':{'script':{'source':'doc[params.f].value > 5','params':{'f':'FIELD'}}}}",
+            "{'script_score':{'query':{'match_all':{}},'min_score':5,'script':{'source':'doc[params.f].value','params':{'f':'FIELD'}}}}")) {
+      String bool =
+          "{'bool':{'minimum_should_match':2,'should':[%s,{'exists':{'field':'FIELD'}},{'term':{'FIELD':7}}]}}"
+              .formatted(script);
+      String nested =
+          "{'query':{'nested':{'path':'offers','query':%s}}}"
+              .formatted(bool.replace("FIELD", "offers.amount"));
+      assertThat(sendPost("/levels/_search", nested).findValuesAsText("_id"))
+          .containsExactly("costly");
+
+      for (String query : List.of(script, bool)) {
+        String saved = "{'query':" + query.replace("FIELD", "price") + "}";
+        cluster.sendExpecting(201, "PUT", "/levels/_doc/saved", saved);
+        String percolate = "{'query':{'percolate':{'field':'query','documents':[%s,%s]}}}";
+        assertThat(
+                sendPost("/levels/_search", percolate.formatted(cheap, costly))
+                    .at("/hits/hits/0/fields/_percolator_document_slot"))
+            .hasToString("[1]");
+        cluster.sendExpecting(
+            400,
+            "POST",
+            "/levels/_search",
+            percolate.formatted(cheap, "{'offers':[{'amount':1}]}"));
+        cluster.sendOk("DELETE", "/levels/_doc/saved", null);
+      }
+    }
+  }
+
+  @Test
+  void evaluatesASavedMinimumScoreOnlyOnTopLevelDocuments() {
+    cluster.sendExpecting(
+        200,
+        "PUT",
+        "/minimums",
+        "{'mappings':{'properties':{'offers':{'type':'nested'},'price':{'type':'long'},'query':{'type':'percolator'}}}}");
+    cluster.sendExpecting(
+        201,
+        "PUT",
+        "/minimums/_doc/saved",
+        "{'query':{'function_score':{'min_score':5,'field_value_factor':{'field':'price'}}}}");
+
+    JsonNode response =
+        sendPost(
+            "/minimums/_search",
+            "{'query':{'percolate':{'field':'query','documents':[{'offers':[{}],'price':1},{'offers':[{}],'price':9}]}}}");
+
+    assertThat(response.at("/hits/hits/0/fields/_percolator_document_slot")).hasToString("[1]");
+  }
+
+  /** The failure of an excluded document must not disturb the scorer for the later ones. */
+  @Test
+  void findsTheMatchesAfterAnUnneededFailureOfANestedScript() {
+    cluster.sendExpecting(
+        200, "PUT", "/resumed", "{'mappings':{'properties':{'offers':{'type':'nested'}}}}");
+    StringBuilder items = new StringBuilder();
+    List<String> expectedIds = new ArrayList<>();
+    for (int id = 0; id < 40; id++) {
+      boolean isBroken = id % 3 == 0;
+      String offer = isBroken ? "{'by':2,'seen':1}" : "{'amount':1,'by':2}";
+      items.append(
+          "{'index':{'_id':'%d'}}\n{'broken':%b,'offers':[{'amount':9,'by':1},%s,{'amount':9,'by':1}]}\n"
+              .formatted(id, isBroken, offer));
+      if (!isBroken) {
+        expectedIds.add(Integer.toString(id));
+      }
+    }
+    sendPost("/resumed/_bulk", items.toString());
+    String nested =
+        "{'nested':{'path':'offers','score_mode':'sum','query':{'bool':{'minimum_should_match':2,'should':[{'script':{'script':{'source':'doc[params.f].value > 5','params':{'f':'offers.amount'}}}},{'term':{'offers.by':1}},{'term':{'offers.by':3}},{'term':{'offers.seen':1}}]}}}}";
+
+    JsonNode response =
+        sendPost(
+            "/resumed/_search",
+            "{'size':40,'query':{'bool':{'must':%s,'must_not':{'term':{'broken':true}}}}}"
+                .formatted(nested));
+
+    assertThat(response.findValuesAsText("_id")).containsExactlyInAnyOrderElementsOf(expectedIds);
+    assertThat(response.findValuesAsText("_score")).containsOnly("4.0");
+  }
+
   @Test
   void scrollsInTheOrderOfAScriptAcrossShards() {
     loadIndex("scrolled", 50);

@@ -71,38 +71,51 @@ final class LuceneMatcher extends ScoringMatcher.Leaf {
               ? searcher.createWeight(query, ScoreMode.COMPLETE, boost)
               : searcher.createWeight(searcher.rewrite(query), ScoreMode.COMPLETE_NO_SCORES, 1);
     }
-    ScorerSupplier supplier = weight.scorerSupplier(context.segment.getLeaf());
     DocSet matches = context.workspace.acquireEmptySet(docs);
-    if (supplier != null) {
-      findMatches(supplier.get(candidateCount), docs, matches, context.cancellation);
+    for (int doc = docs.findNextDoc(0); doc != DocIdSetIterator.NO_MORE_DOCS; ) {
+      ScorerSupplier supplier = weight.scorerSupplier(context.segment.getLeaf());
+      doc =
+          supplier == null
+              ? DocIdSetIterator.NO_MORE_DOCS
+              : findMatches(supplier.get(candidateCount), docs, doc, matches, context.cancellation);
     }
     docs.intersectSet(matches);
     context.workspace.returnSet(matches);
   }
 
-  private void findMatches(
-      Scorer scorer, DocSet candidates, DocSet matches, Cancellation cancellation)
+  /**
+   * Tests the candidates from {@code firstDoc} on, and returns the first untested one. It stops
+   * after a failed score: scoring can advance the clauses of {@code scorer}, so an exception leaves
+   * them in an undefined state.
+   */
+  private int findMatches(
+      Scorer scorer, DocSet candidates, int firstDoc, DocSet matches, Cancellation cancellation)
       throws IOException {
     TwoPhaseIterator twoPhase = scorer.twoPhaseIterator();
     DocIdSetIterator approximation =
         twoPhase == null ? scorer.iterator() : twoPhase.approximation();
-    int doc = candidates.findNextDoc(0);
+    int doc = firstDoc;
     while (doc != DocIdSetIterator.NO_MORE_DOCS) {
       cancellation.countSteps(1);
       int found = approximation.docID() < doc ? approximation.advance(doc) : doc;
       if (found == DocIdSetIterator.NO_MORE_DOCS) {
-        return;
+        return found;
       } else if (found == doc && (twoPhase == null || twoPhase.matches())) {
         matches.addDoc(doc);
         if (scored) {
           matchedDocs = ArrayUtil.grow(matchedDocs, matchCount + 1);
           matchedScores = ArrayUtil.grow(matchedScores, matchCount + 1);
           matchedDocs[matchCount] = doc;
-          matchedScores[matchCount++] = computeScore(scorer, doc, cancellation);
+          float score = computeScore(scorer, doc, cancellation);
+          matchedScores[matchCount++] = score;
+          if (Float.isNaN(score)) {
+            return candidates.findNextDoc(doc + 1);
+          }
         }
       }
       doc = candidates.findNextDoc(Math.max(found, doc + 1));
     }
+    return doc;
   }
 
   private float computeScore(Scorer scorer, int doc, Cancellation cancellation) throws IOException {

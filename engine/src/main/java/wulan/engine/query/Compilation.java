@@ -161,7 +161,7 @@ final class Compilation {
       case ScriptScore scriptScore -> ScoreFunctions.compileScriptScore(this, scriptScore);
       case ScriptFilter filter -> {
         countLeaf();
-        yield new ScriptQuery(new DocumentScript(filter.script(), ScriptContext.FILTER, compiler));
+        yield new ScriptQuery(new DocumentScript(filter.script(), ScriptContext.FILTER, this));
       }
       case Term term -> compileTerm(term);
       case Terms terms -> compileTerms(terms.field(), terms.values());
@@ -319,6 +319,11 @@ final class Compilation {
     return query.clauses().isEmpty()
         ? MATCH_ALL
         : fixPureNegative(MinimumShouldMatch.applyMinimum(query, bool.minimumShouldMatch()));
+  }
+
+  /** Returns the level of the clause that is being compiled; null is the top level. */
+  @Nullable String getNestedPath() {
+    return nestedPath;
   }
 
   private Query compileNested(Nested nested) {

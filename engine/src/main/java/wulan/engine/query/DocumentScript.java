@@ -1,7 +1,10 @@
 package wulan.engine.query;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.function.BiFunction;
 import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.search.join.BitSetProducer;
 import org.apache.lucene.util.Bits;
 import org.jspecify.annotations.Nullable;
 import wulan.api.script.Script;
@@ -19,9 +22,30 @@ public final class DocumentScript {
   private final QueryCompiler compiler;
   private final CompiledScript compiled;
 
+  /** The documents of the query's nesting level; null if the caller passes only its own hits. */
+  private final @Nullable BitSetProducer levelDocs;
+
   /** An invalid script is a 400. */
   public DocumentScript(Script script, ScriptContext context, QueryCompiler compiler) {
+    this(script, context, compiler, null);
+  }
+
+  /** Creates the script of a query on the current nesting level of {@code compilation}. */
+  DocumentScript(Script script, ScriptContext context, Compilation compilation) {
+    this(
+        script,
+        context,
+        compilation.compiler,
+        NestedDocuments.getLevelBits(compilation.getNestedPath()));
+  }
+
+  private DocumentScript(
+      Script script,
+      ScriptContext context,
+      QueryCompiler compiler,
+      @Nullable BitSetProducer levelDocs) {
     this.compiler = compiler;
+    this.levelDocs = levelDocs;
     compiler.countScript(script);
     Cancellation.getCurrent().checkNow(); // A compilation can take milliseconds.
     compiled =
@@ -104,16 +128,28 @@ public final class DocumentScript {
     }
 
     /**
-     * A query can visit a document that is deleted, or that the client may not read. Its values
-     * must neither fail the search nor appear in an error.
+     * A query can visit a document that is deleted, that the client may not read, or that is on
+     * another nesting level. Its values must neither fail the search nor appear in an error.
      */
     private void throwIfVisible(WulanException failure, int doc) {
       if (!failure.hasType(ScriptFailures.TYPE)) {
         throw failure;
       }
       Bits liveDocs = fields.getReader().getLiveDocs();
-      if (liveDocs == null || liveDocs.get(doc)) {
+      if ((liveDocs == null || liveDocs.get(doc)) && isOnLevel(doc)) {
         throw failure;
+      }
+    }
+
+    private boolean isOnLevel(int doc) {
+      if (levelDocs == null) {
+        return true;
+      }
+      try {
+        Bits docs = levelDocs.getBitSet(fields.getReader().getContext());
+        return docs != null && docs.get(doc);
+      } catch (IOException exception) {
+        throw new UncheckedIOException(exception);
       }
     }
   }

@@ -72,7 +72,7 @@ final class ScoreFunctions {
             case Decay decay -> compileDecay(compilation, decay);
             case RandomScore random -> compileRandom(compilation, random);
             case ScoreFunction.ScriptValue(Script script) ->
-                bindScript(new DocumentScript(script, ScriptContext.SCORE, compilation.compiler));
+                bindScript(new DocumentScript(script, ScriptContext.SCORE, compilation));
           };
       functions.add(
           new CombinedScoreQuery.WeightedFunction(
@@ -89,8 +89,7 @@ final class ScoreFunctions {
     compilation.movesBoostsInside = true;
     compilation.countLeaf();
     Query query = compilation.compileQuery(request.query());
-    DocumentScript script =
-        new DocumentScript(request.script(), ScriptContext.SCORE, compilation.compiler);
+    DocumentScript script = new DocumentScript(request.script(), ScriptContext.SCORE, compilation);
     ScoreFunction function =
         new ScoreFunction(null, 1, new ScoreFunction.ScriptValue(request.script()), null);
     return new CombinedScoreQuery(

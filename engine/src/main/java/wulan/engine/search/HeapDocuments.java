@@ -11,6 +11,7 @@ import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.Scorer;
+import org.apache.lucene.search.TwoPhaseIterator;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.index.SegmentReader;
 import wulan.engine.query.QueryCompiler;
@@ -63,12 +64,17 @@ public final class HeapDocuments {
       ScoreMode mode = scored ? ScoreMode.COMPLETE : ScoreMode.COMPLETE_NO_SCORES;
       Scorer scorer =
           searcher.createWeight(searcher.rewrite(query), mode, 1).scorer(reader.getContext());
-      DocIdSetIterator matches = scorer == null ? DocIdSetIterator.empty() : scorer.iterator();
+      if (scorer == null) {
+        return 0;
+      }
+      // Only top-level documents are verified, because a function can fail on a nested one.
+      TwoPhaseIterator twoPhase = scorer.twoPhaseIterator();
+      DocIdSetIterator matches = twoPhase == null ? scorer.iterator() : twoPhase.approximation();
       float maxScore = 0;
       for (int slot = 0; slot < rootDocs.length; slot++) {
         int doc =
             matches.docID() < rootDocs[slot] ? matches.advance(rootDocs[slot]) : matches.docID();
-        if (scorer != null && doc == rootDocs[slot]) {
+        if (doc == rootDocs[slot] && (twoPhase == null || twoPhase.matches())) {
           maxScore = scored ? Math.max(maxScore, scorer.score()) : 0;
           consumer.accept(slot);
         }
