@@ -101,3 +101,9 @@ In 100,000 seeds, 3.7% of the shards lost every intact in-sync copy, on purpose:
 correctly. 1.7% reached the limit of a rollback without evidence, and were not checked. The exemption is
 conservative: a rollback counts as detectable only if a later boot was registered, or the masters had 2 s without
 faults to store a later WAL position.
+
+## Seed 81244: the probes began before the workload had ended
+
+On e899f91d, a probe of the green cluster got a 429, because one shard had 11,700 of its 12,000 bytes in flight. My first guess was a leak, and my second a burst of delayed messages. It was neither.
+The network had repeated a write with `refresh=wait_for` many times. Each repetition held 300 bytes for each item while it waited for a refresh, and they were answered at 69 s, shortly before their timeout. The refusal is what the budget is for.
+The probes now begin once no write is in flight. A leak still fails that wait, and the check after the probes.

@@ -148,6 +148,8 @@ final class CheckedCluster {
                 && !damage.getRolledBackShards().contains(shardId));
     acceptDataLoss();
     waitUntilGreen(shardId -> !damage.getRolledBackShards().contains(shardId));
+    // Repetitions of a write with refresh=wait_for can fill a shard's budget until their timeout.
+    waitUntilSolved(this::findWriteInFlight);
     LOG.warn("the cluster is green");
     indices.get().forEach(this::probeIndex);
     cluster.listProcesses().forEach(admin::readMetadata);
@@ -346,24 +348,31 @@ final class CheckedCluster {
     return null;
   }
 
+  private @Nullable String findWriteInFlight() {
+    for (NodeProcess process : cluster.listProcesses()) {
+      ReplicationService replication = process.services().getReplicationService();
+      if (replication != null && replication.getStats().inFlightWriteBytes() != 0) {
+        return process.node() + " has writes in flight: " + replication.getStats();
+      }
+    }
+    return null;
+  }
+
   private @Nullable String findLeakedResource() {
     for (NodeProcess process : cluster.listProcesses()) {
       ReplicationService replication = process.services().getReplicationService();
       if (process.searcher().getOpenReaderCount() > 0) {
         return process.node() + " has not released all readers";
       } else if (replication != null
-          && (replication.getStats().inFlightWriteBytes() != 0
-              || replication.getStats().walSegmentCount()
-                  > cluster.getShape().replication().retainedSegmentCount() + 1)) {
-        return process.node()
-            + " has writes in flight or does not trim its WAL: "
-            + replication.getStats();
+          && replication.getStats().walSegmentCount()
+              > cluster.getShape().replication().retainedSegmentCount() + 1) {
+        return process.node() + " does not trim its WAL: " + replication.getStats();
       }
       checkCondition(
           !process.node().isMasterEligible()
               || process.getMasterStats().componentFailureCount() == 0,
           () -> "a master component on " + process.node() + " threw an exception");
     }
-    return null;
+    return findWriteInFlight();
   }
 }
