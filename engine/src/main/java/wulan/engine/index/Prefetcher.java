@@ -9,7 +9,7 @@ import java.lang.foreign.ValueLayout;
  * are collected first and then read in one short loop. Used by one thread.
  */
 public final class Prefetcher {
-  private static final int CAPACITY = 64;
+  private static final int CAPACITY = 32;
   private static final int CACHE_LINE_BYTES = 64;
 
   private final MemorySegment[] memories = new MemorySegment[CAPACITY];

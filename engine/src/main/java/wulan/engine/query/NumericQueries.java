@@ -76,7 +76,10 @@ public final class NumericQueries {
 
   /** Returns the sign of {@code bound} if it is infinite, and 0 otherwise. */
   private static int getInfinitySign(@Nullable Object bound) {
-    return switch (String.valueOf(bound).strip().toLowerCase(Locale.ROOT)) {
+    if (bound == null || bound instanceof Long) {
+      return 0;
+    }
+    return switch (bound.toString().strip().toLowerCase(Locale.ROOT)) {
       case "infinity", "+infinity" -> 1;
       case "-infinity" -> -1;
       default -> 0;

@@ -1,5 +1,6 @@
 package wulan.engine.search;
 
+import wulan.api.query.ScoreFunction;
 import java.util.List;
 import wulan.api.query.Query;
 
@@ -18,10 +19,14 @@ final class NamedQueries {
       case Query.ConstantScore constant -> mayContainName(constant.filter());
       case Query.DisMax disMax -> mayContainName(disMax.queries());
       case Query.FunctionScore functionScore ->
-          mayContainName(functionScore.query())
-              || functionScore.functions().stream()
-                  .anyMatch(
-                      function -> function.filter() != null && mayContainName(function.filter()));
+          {
+            for (ScoreFunction function : functionScore.functions()) {
+              if (function.filter() != null && mayContainName(function.filter())) {
+                yield true;
+              }
+            }
+            yield mayContainName(functionScore.query());
+          }
       case Query.MatchAll _,
           Query.Ids _,
           Query.Prefix _,

@@ -49,7 +49,9 @@ public final class HitsParser {
     List<String> storedFields = options.getStrings("stored_fields");
     boolean includeId = !storedFields.contains("_none_");
     List<FetchOptions.ScriptField> scriptFields =
-        parseScriptFields(options.getObject("script_fields"));
+        options.findNode("script_fields") == null
+            ? List.of()
+            : parseScriptFields(options.getObject("script_fields"));
     SourceFilter source;
     if (sourceJson != null) {
       source = SourceFilter.parseFilter(sourceJson);

@@ -155,10 +155,11 @@ public final class SearchParameters {
           "[indices], [indicesOptions], [routing] and [preference] cannot be used with point in time");
     }
     SearchBody body = authorizeSearch(request, scope, pointInTimeId, parsed.body());
-    if (pointInTimeId == null
-        && parsed.body().hits().sort().stream().anyMatch(SortKey.ShardDoc.class::isInstance)) {
-      throw WulanException.createValidationError(
-          "_shard_doc is only supported with point-in-time (PIT). Add a PIT or remove _shard_doc.");
+    for (SortKey key : parsed.body().hits().sort()) {
+      if (pointInTimeId == null && key instanceof SortKey.ShardDoc) {
+        throw WulanException.createValidationError(
+            "_shard_doc is only supported with point-in-time (PIT). Add a PIT or remove _shard_doc.");
+      }
     }
     checkExecutionHints(request);
     boolean useGlobalStatistics =

@@ -54,10 +54,13 @@ final class VariantCodecs {
       checkUniqueId(subtypesById.put(subtype.id, subtype) == null, concreteType);
       subtypesByClass.put(concreteType, subtype);
     }
+    Object[] codecsById = new Object[computeTableLength(subtypesById)];
+    subtypesById.forEach((id, subtype) -> codecsById[id] = subtype.codec);
     return Codec.createCodec(
         (writer, value) ->
             requireNonNull(subtypesByClass.get(getConcreteType(value))).writeValue(writer, value),
-        reader -> findVariant(subtypesById, Subtype.readId(reader), type).codec.readValue(reader));
+        reader ->
+            ((Codec<?>) findVariant(codecsById, Subtype.readId(reader), type)).readValue(reader));
   }
 
   /** Encodes a constant as the varint of its ID. */
@@ -71,6 +74,8 @@ final class VariantCodecs {
       firstVersions[constant.ordinal()] = Declarations.getFirstVersion(field);
       checkUniqueId(constantsById.put(ids[constant.ordinal()], constant) == null, field);
     }
+    Object[] constantTable = new Object[computeTableLength(constantsById)];
+    constantsById.forEach((id, constant) -> constantTable[id] = constant);
     return Codec.createCodec(
         (writer, value) -> {
           int ordinal = ((Enum<?>) value).ordinal();
@@ -82,11 +87,16 @@ final class VariantCodecs {
           }
           writer.writeLong(ids[ordinal]);
         },
-        reader -> findVariant(constantsById, reader.readInt(), type));
+        reader -> findVariant(constantTable, reader.readInt(), type));
   }
 
-  private static <T> T findVariant(Map<Integer, T> variantsById, int id, Class<?> type) {
-    T variant = variantsById.get(id);
+  private static int computeTableLength(Map<Integer, ?> variantsById) {
+    return 1 + variantsById.keySet().stream().mapToInt(id -> id).max().orElse(0);
+  }
+
+  /** A map would cost four dependent cache misses for each clause of a query. */
+  private static Object findVariant(Object[] variantsById, int id, Class<?> type) {
+    Object variant = id >= 0 && id < variantsById.length ? variantsById[id] : null;
     if (variant == null) {
       throw new IllegalArgumentException(type.getName() + " has no variant with type ID " + id);
     }

@@ -6,7 +6,16 @@ package wulan.runtime.memory;
  * thread, so code that indexing shares with searches can report to it; indexing has none.
  */
 public final class TaskMemory {
-  private static final ScopedValue<MemoryBudget.Reservation> CURRENT = ScopedValue.newInstance();
+  /** A nested task replaces the reservation, which costs less than another binding. */
+  private static final class Account {
+    MemoryBudget.Reservation reservation;
+
+    Account(MemoryBudget.Reservation reservation) {
+      this.reservation = reservation;
+    }
+  }
+
+  private static final ScopedValue<Account> CURRENT = ScopedValue.newInstance();
 
   private TaskMemory() {}
 
@@ -14,7 +23,17 @@ public final class TaskMemory {
   public static <T, X extends Throwable> T runTask(ScopedValue.CallableOp<T, X> task) throws X {
     try (MemoryBudget.Reservation reservation =
         MemoryBudgets.getCurrent().responses.createReservation()) {
-      return ScopedValue.where(CURRENT, reservation).call(task);
+      if (!CURRENT.isBound()) {
+        return ScopedValue.where(CURRENT, new Account(reservation)).call(task);
+      }
+      Account account = CURRENT.get();
+      MemoryBudget.Reservation outerReservation = account.reservation;
+      account.reservation = reservation;
+      try {
+        return task.call();
+      } finally {
+        account.reservation = outerReservation;
+      }
     }
   }
 
@@ -26,7 +45,7 @@ public final class TaskMemory {
   /** Counts {@code byteCount} before it is allocated, or throws a 429. A negative one releases. */
   public static void reserveBytes(long byteCount) {
     if (CURRENT.isBound()) {
-      CURRENT.get().reserveBytes(byteCount);
+      CURRENT.get().reservation.reserveBytes(byteCount);
     }
   }
 }

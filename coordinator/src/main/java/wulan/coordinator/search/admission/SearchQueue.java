@@ -44,6 +44,12 @@ public final class SearchQueue {
    */
   private static final long MAX_SHORT_NANOS = Nanos.ofMillis(2);
 
+  /** A search is split only if no two others have overlapped for this long, unless it is slow. */
+  private static final long MIN_UNCONTENDED_NANOS = Nanos.ofMillis(100);
+
+  /** From this mean run time on, a split saves more latency than its repeated work costs others. */
+  private static final long MIN_SLOW_NANOS = Nanos.ofMillis(10);
+
   /** Shapes with the same slot share a mean, which can only make a decision to split worse. */
   private static final int SHAPE_SLOT_BITS = 10;
 
@@ -81,6 +87,9 @@ public final class SearchQueue {
   private final Map<IndexUuid, IndexQueue> queuesByIndex = new HashMap<>();
   private final long[] meanRunNanosByShape = new long[1 << SHAPE_SLOT_BITS];
   private int length;
+
+  /** Until when the node counts as busy, because a search has arrived while another one ran. */
+  private long contendedUntilNanos = Long.MIN_VALUE;
 
   public SearchQueue(Scheduler scheduler, PriorityExecutor executor) {
     this.scheduler = scheduler;
@@ -137,7 +146,12 @@ public final class SearchQueue {
 
   /** Returns the number of tasks among which a search of {@code shardCount} shards is split. */
   public synchronized int chooseTaskCount(IndexUuid index, int shapeHash, int shardCount) {
-    return length == 0 && !isShort(index, shapeHash)
+    long nowNanos = scheduler.getNanos();
+    if (length > 0) {
+      contendedUntilNanos = nowNanos + MIN_UNCONTENDED_NANOS;
+    }
+    long minNanos = nowNanos < contendedUntilNanos ? MIN_SLOW_NANOS : MAX_SHORT_NANOS;
+    return length == 0 && meanRunNanosByShape[findShapeSlot(index, shapeHash)] > minNanos
         ? Math.min(shardCount, Math.min(MAX_SPLIT_COUNT, executor.getThreadCount()))
         : 1;
   }
