@@ -31,10 +31,13 @@ final class BestFirstSearch {
       throws IOException {
     SearchSegment[] segments = targets.group().getSegments();
     PriorityQueue<Step> steps = new PriorityQueue<>(segments.length + 1);
+    int firstIndex = ranker.prefersLargest() ? findLargest(segments) : -1;
     for (int index = 0; index < segments.length; index++) {
       int[] hits = hitsBySegment[index];
       if (hits == null || hits.length > 0) {
-        steps.add(new Step(ranker.computeBound(plan, index, segments[index]), index));
+        long bound = ranker.computeBound(plan, index, segments[index]);
+        boolean isFirst = index == firstIndex && bound != BoundedRanker.FINISHED;
+        steps.add(new Step(isFirst ? Long.MIN_VALUE : bound, index));
       }
     }
     for (Step step = steps.poll();
@@ -51,6 +54,14 @@ final class BestFirstSearch {
         steps.add(new Step(ranker.rankStep(plan, step.segmentIndex), step.segmentIndex));
       }
     }
+  }
+
+  private static int findLargest(SearchSegment[] segments) {
+    int largest = 0;
+    for (int index = 1; index < segments.length; index++) {
+      largest = segments[index].getMaxDoc() > segments[largest].getMaxDoc() ? index : largest;
+    }
+    return largest;
   }
 
   private static void rankKnownHits(

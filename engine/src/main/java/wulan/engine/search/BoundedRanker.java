@@ -22,6 +22,11 @@ interface BoundedRanker extends MatchRanker {
   /** Returns a rank key that no match of the segment is below. */
   long computeBound(QueryPlan plan, int segmentIndex, SearchSegment segment) throws IOException;
 
+  /** Returns whether the largest segment sets a better first threshold than the best bound does. */
+  default boolean prefersLargest() {
+    return false;
+  }
+
   /** Returns the highest rank key with which a document of any shard can be on the page. */
   long getThreshold();
 

@@ -1,8 +1,8 @@
 package wulan.engine.search;
 
-import wulan.api.query.ScoreFunction;
 import java.util.List;
 import wulan.api.query.Query;
+import wulan.api.query.ScoreFunction;
 
 /** Tells, without compiling a query, whether its hits could report {@code matched_queries}. */
 final class NamedQueries {
@@ -18,15 +18,14 @@ final class NamedQueries {
               || mayContainName(bool.mustNot());
       case Query.ConstantScore constant -> mayContainName(constant.filter());
       case Query.DisMax disMax -> mayContainName(disMax.queries());
-      case Query.FunctionScore functionScore ->
-          {
-            for (ScoreFunction function : functionScore.functions()) {
-              if (function.filter() != null && mayContainName(function.filter())) {
-                yield true;
-              }
-            }
-            yield mayContainName(functionScore.query());
+      case Query.FunctionScore functionScore -> {
+        for (ScoreFunction function : functionScore.functions()) {
+          if (function.filter() != null && mayContainName(function.filter())) {
+            yield true;
           }
+        }
+        yield mayContainName(functionScore.query());
+      }
       case Query.MatchAll _,
           Query.Ids _,
           Query.Prefix _,

@@ -80,6 +80,12 @@ final class ScoreRanker extends TopHits implements ScoreCollector {
         tierRanker == null ? plan.getConstantScore() : tierRanker.computeMaxScore(segmentIndex));
   }
 
+  /** A tail has the loosest bound on scores, but few good hits. */
+  @Override
+  public boolean prefersLargest() {
+    return tierRanker != null;
+  }
+
   @Override
   public long rankStep(QueryPlan plan, int segmentIndex) throws IOException {
     if (tierRanker != null) {

@@ -10,6 +10,7 @@ import wulan.runtime.Callback;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Nanos;
 import wulan.runtime.Unit;
+import wulan.runtime.WulanException;
 import wulan.runtime.network.Lane;
 import wulan.runtime.task.BlockingExecutor;
 import wulan.runtime.task.PriorityExecutor;
@@ -21,6 +22,8 @@ class SearchQueueTest {
 
   private final Simulation simulation = new Simulation(1);
   private final List<Long> ranks = new ArrayList<>();
+
+  private final List<Runnable> completions = new ArrayList<>();
 
   /** Its tasks never start. */
   private final SearchQueue queue =
@@ -36,6 +39,7 @@ class SearchQueueTest {
             public <T> void submitTask(
                 long rank, BlockingExecutor.Task<T> task, Callback<T> callback) {
               ranks.add(rank);
+              completions.add(() -> callback.onFailure(WulanException.createRejection("test")));
             }
 
             @Override
@@ -89,6 +93,22 @@ class SearchQueueTest {
     assertThat(queue.chooseTaskCount(OTHER_INDEX, 1, 2)).isOne();
     submitSearch(OTHER_INDEX);
     assertThat(queue.chooseTaskCount(BUSY_INDEX, 1, 2)).as("with a busy pool").isOne();
+  }
+
+  @Test
+  void splitsOnlySlowSearchesShortlyAfterTwoHaveOverlapped() {
+    for (int i = 0; i < 20; i++) {
+      queue.recordRunTime(BUSY_INDEX, 1, Nanos.ofMillis(5));
+      queue.recordRunTime(BUSY_INDEX, 2, Nanos.ofMillis(50));
+    }
+    submitSearch(OTHER_INDEX);
+    assertThat(queue.chooseTaskCount(BUSY_INDEX, 2, 2)).isOne();
+    completions.forEach(Runnable::run);
+
+    assertThat(queue.chooseTaskCount(BUSY_INDEX, 1, 2)).isOne();
+    assertThat(queue.chooseTaskCount(BUSY_INDEX, 2, 2)).isEqualTo(2);
+    simulation.runFor(Nanos.ofMillis(101));
+    assertThat(queue.chooseTaskCount(BUSY_INDEX, 1, 2)).isEqualTo(2);
   }
 
   @Test
