@@ -166,3 +166,6 @@ The second run showed that the tail follows the worst machines, but not where a 
 5. What is the highest rate that holds the bound for 5 minutes?
 
 Machines keep 8 cores. Smaller ones would leave the same share of the nodes on slow hosts, give the tunnel more peers, and leave the busiest node, which needs over one core, no idle neighbor to borrow from.
+
+**A run at half of the count** (200 nodes, 60 indices) alternates variants inside the same processes, which one machine cannot do for want of slow hosts and a tunnel.
+Do the exact covers lower the fan-out and the latency at the peak? Do longer polling intervals, more tasks on the loops, or less inlining lower the CPU time?
