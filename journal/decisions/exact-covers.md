@@ -21,3 +21,25 @@ A node with a tenth of the shards fetches 5 hits instead of 4, which by computat
 
 **Rejected: the `mirrored` layout by default.** With 3 slow hosts of 50, both sets of a grid have one in 21% of the indices, against 4% for both copies of some mirrored group, and a hedge would be one request.
 But a lost node would be rebuilt from 6 sources instead of 60, which at 1.5 TB takes ten times as long.
+
+## Result
+
+On 200 nodes with 60 indices and the advised replicas, at half of the peak, the same processes switched between variants every 20 s. Each value is one window without its first 5 s. Two or three machines had about 4 cores stolen in all but the last window of the old choice.
+
+| variant | cores of the search threads | JVM cores | nodes asked | search p50, ms |
+|---|---|---|---|---|
+| the old choice | 63, 63, 60 | 114, 111, 105 | 10.1, 10.7, 9.5 | 208, 195, 125 |
+| **this one** | 58, 58, 54, 57, 56 | 107, 106, 111, 103, 102 | 8.9, 9.1, 8.7, 9.4, 9.1 | 111, 184, 182, 146, 134 |
+| and loops that poll every 9 ms instead of 3 | 55, 55 | 102, 99 | 9.9, 8.9 | 138, 115 |
+| and no limit on the time of tasks on the loops | 54, 55 | 107, 102 | 8.7, 9.2 | 168, 131 |
+| and `SCHED_BATCH` for the request threads | 56, 56 | 102, 101 | 9.5, 8.4 | 119, 98 |
+| and nice 5 for them, which favors the tunnel | 56, 57 | 103, 101 | 8.8, 8.3 | 111, 119 |
+
+The choice saves about 9% of the searches' CPU time; its parts were not measured apart. None of the other variants was kept. Longer polling saves 4% in saturation, but raised the medians by 5 ms in one of two pairs at a third of that rate.
+The scheduling variants save no CPU time, and their medians are within the noise.
+
+Half of each machine's nodes ran with less inlining (60, 400, 6). They needed 35% less time in C2, and when warm 10% more CPU time for each request, so the default stays.
+A `slow_node_threshold` of 50 ms marked five machines within 75 s, and their rebuilds raised the p99s from about 100 ms to between 200 and 600.
+
+**The p99 did not follow any variant.** It was between 0.6 and 11 s, and highest while a machine was marked as slow. Such a machine had lost its copies, but still coordinated 4% of the requests, and nearly all of those took over 100 ms.
+So `/_ready` now fails on a slow node.

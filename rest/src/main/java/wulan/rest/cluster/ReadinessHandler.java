@@ -1,5 +1,7 @@
 package wulan.rest.cluster;
 
+import java.util.Collection;
+import java.util.List;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.http.Authorizer;
 import wulan.rest.http.RequestGuard;
@@ -7,12 +9,14 @@ import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;
 import wulan.runtime.Json;
+import wulan.state.ClusterState;
 import wulan.state.node.NodeInfo;
 
 /**
  * {@code GET} and {@code HEAD /_ready}: tells a load balancer at once whether this node serves
- * clients. Once its {@link StartupGate} is open, that depends on its state lease, and neither on a
- * master nor on any shard. The response names no index or node, because it needs no credential.
+ * clients. Once its {@link StartupGate} is open, that depends on its state lease and its slow mark,
+ * and it needs neither a master nor any shard. The response names no index or node, because it
+ * needs no credential.
  */
 public final class ReadinessHandler implements RestHandler {
   public static final String PATH = "/_ready";
@@ -36,10 +40,28 @@ public final class ReadinessHandler implements RestHandler {
             : guard.admitRequest(request);
   }
 
+  /**
+   * Returns whether {@code node} is slow and other nodes can take its clients. Without a master,
+   * {@code allNodes} can be outdated, and nothing would clear the mark.
+   */
+  static boolean shouldShedClients(
+      NodeInfo node, Collection<NodeInfo> allNodes, boolean hasMaster) {
+    if (!node.slow() || !hasMaster) {
+      return false;
+    }
+    List<NodeInfo> dataNodes = allNodes.stream().filter(NodeInfo::dataNode).toList();
+    long healthyCount =
+        dataNodes.stream()
+            .filter(other -> other.online() && !other.slow() && !other.shuttingDown())
+            .count();
+    return 2 * healthyCount >= dataNodes.size();
+  }
+
   @Override
   public Action prepareAction(RestRequest request) {
     return callback -> {
-      NodeInfo node = context.clusterView().getState().findProcess(context.runtime().getIdentity());
+      ClusterState state = context.clusterView().getState();
+      NodeInfo node = state.findProcess(context.runtime().getIdentity());
       String status;
       if (node == null) {
         status = "not_joined";
@@ -47,8 +69,11 @@ public final class ReadinessHandler implements RestHandler {
         status = "shutting_down";
       } else if (!context.hasStateLease()) {
         status = "no_state_lease";
+      } else if (gate.findWaitReason() != null) {
+        status = "catching_up";
       } else {
-        status = gate.findWaitReason() == null ? "ready" : "catching_up";
+        status =
+            shouldShedClients(node, state.nodes().values(), context.hasMaster()) ? "slow" : "ready";
       }
       callback.onSuccess(
           RestResponse.ofJson(
