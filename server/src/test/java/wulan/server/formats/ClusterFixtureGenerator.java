@@ -1,5 +1,8 @@
 package wulan.server.formats;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -9,14 +12,16 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import wulan.runtime.Json;
-import wulan.server.launcher.NodeClient;
+import wulan.server.TestCluster;
+import wulan.server.formats.FixtureClient.Request;
+import wulan.server.launcher.NodeProcess;
 
 /** Lets a released build write the fixtures of {@link ClusterFixtureTest}; see docs/formats.md. */
 @EnabledIfSystemProperty(named = "wulan.fixture.release", matches = ".+")
 class ClusterFixtureGenerator {
   private static final int LISTING_COUNT = 60;
   private static final int STATE_VERSIONS_PER_SNAPSHOT = 1000;
+  private static final int SEARCHES_PER_POLL = 100;
   private static final int RETAINED_WAL_MEGABYTES = 256;
 
   private static final String INDEX_DEFINITION =
@@ -80,14 +85,20 @@ class ClusterFixtureGenerator {
       exceedRetainedLogs(cluster);
       writeListings(cluster, 1, 3);
       cluster.sendOk("POST", "/_flush", null);
+      buildSharedIndexes(cluster);
       changeMetadata(cluster, "late");
+      FixtureFeatures.writeContent(cluster);
+      List<JsonNode> jobExchanges = FixtureJobs.startJobs(cluster);
       writeListings(cluster, 2, 4);
       cluster.sendOk("POST", "/_refresh", null);
-      ArrayNode expected = recordResponses(cluster);
+      ArrayNode expected = recordResponses(cluster).addAll(jobExchanges);
       if (ending.equals("killed")) {
         cluster.killNodes();
       } else {
         cluster.stopNodes();
+      }
+      for (NodeProcess node : cluster.listDataNodes()) {
+        assertThat(getSharedDirectory(node)).isNotEmptyDirectory();
       }
       cluster.writeArchive(
           ClusterFixtureTest.getArchivePath(System.getProperty("wulan.fixture.release"), ending),
@@ -142,6 +153,24 @@ class ClusterFixtureGenerator {
     cluster.sendOk("DELETE", "/filler", null);
   }
 
+  /** Searches until each data node has a shared index's file, which later writes make stale. */
+  private static void buildSharedIndexes(FixtureCluster cluster) throws Exception {
+    for (NodeProcess node : cluster.listDataNodes()) {
+      TestCluster.waitUntil(
+          () -> {
+            for (int i = 0; i < SEARCHES_PER_POLL; i++) {
+              cluster.sendOk("GET", "/plain/_search?q=sepeda&_source=false&preference=_only_nodes:" + node.name(), null);
+            }
+            String[] fileNames = getSharedDirectory(node).toFile().list();
+            return fileNames != null && fileNames.length > 0;
+          });
+    }
+  }
+
+  private static Path getSharedDirectory(NodeProcess node) {
+    return Path.of(node.dataDirectory(), "shards", "shared");
+  }
+
   /** Replaces, updates or deletes every {@code step}th listing. */
   private static void writeListings(FixtureCluster cluster, int round, int step)
       throws IOException, InterruptedException {
@@ -192,7 +221,7 @@ class ClusterFixtureGenerator {
 
   private static ArrayNode recordResponses(FixtureCluster cluster)
       throws IOException, InterruptedException {
-    List<String[]> requests = new ArrayList<>();
+    List<Request> requests = new ArrayList<>();
     for (String path :
         List.of(
             "/_mapping",
@@ -204,16 +233,16 @@ class ClusterFixtureGenerator {
             "/_security/credentials",
             "/_cluster/settings?filter_path=persistent",
             "/?filter_path=cluster_uuid")) {
-      requests.add(new String[] {"GET", path, null});
+      requests.add(new Request("GET", path, null));
     }
     for (String index : List.of("plain", "sorted", "late")) {
       for (int number = 0; number < LISTING_COUNT && !index.equals("late"); number++) {
         requests.add(
-            new String[] {"GET", "/" + index + "/_doc/" + number + getRouting(number), null});
+            new Request("GET", "/" + index + "/_doc/" + number + getRouting(number), null));
       }
       for (String query : QUERIES) {
         requests.add(
-            new String[] {
+            new Request(
               "POST",
               "/"
                   + index
@@ -221,21 +250,13 @@ class ClusterFixtureGenerator {
               """
               {"query": %s, "size": 100, "sort": "number", "_source": ["price", "seller.name"],
                "aggs": {"cities": {"terms": {"field": "town"}}, "prices": {"sum": {"field": "price"}}}}"""
-                  .formatted(query)
-            });
+                  .formatted(query)));
       }
     }
-    ArrayNode responses = Json.createObject().arrayNode();
-    for (String[] request : requests) {
-      NodeClient.Response response = cluster.sendRequest(request[0], request[1], request[2]);
-      responses
-          .addObject()
-          .put("method", request[0])
-          .put("path", request[1])
-          .put("body", request[2])
-          .put("status", response.status())
-          .set("response", response.body());
+    ArrayNode exchanges = FixtureFeatures.recordExchanges(cluster);
+    for (Request request : requests) {
+      exchanges.add(cluster.recordExchange(request));
     }
-    return responses;
+    return exchanges;
   }
 }

@@ -75,6 +75,7 @@ class ClusterFixtureTest {
       cluster.startNodes();
       cluster.killNodes();
       cluster.startNodes();
+      FixtureJobs.removeThrottles(cluster);
       checkResponses(cluster, expected);
 
       cluster.sendOk("POST", "/_cluster/upgrade/_finalize", null);
@@ -91,16 +92,14 @@ class ClusterFixtureTest {
   private static void checkResponses(FixtureCluster cluster, JsonNode expected)
       throws IOException, InterruptedException {
     cluster.sendOk("POST", "/_refresh", null);
-    List<NodeProcess> dataNodes =
-        cluster.listNodes().stream().filter(node -> node.roles().contains("data")).toList();
     for (JsonNode exchange : expected) {
       String path = exchange.path("path").asText();
-      if (path.contains("/_search")) {
-        for (NodeProcess node : dataNodes) {
-          checkResponse(cluster, exchange, path + "&preference=_only_nodes:" + node.name());
+      if (path.contains("/_search?")) {
+        for (NodeProcess node : cluster.listDataNodes()) {
+          cluster.checkExchange(exchange, "&preference=_only_nodes:" + node.name());
         }
       } else {
-        checkResponse(cluster, exchange, path);
+        cluster.checkExchange(exchange, "");
       }
       if (exchange.path("status").asInt() == 404) {
         assertThat(
@@ -111,14 +110,5 @@ class ClusterFixtureTest {
             .isEqualTo(409);
       }
     }
-  }
-
-  private static void checkResponse(FixtureCluster cluster, JsonNode exchange, String path)
-      throws IOException, InterruptedException {
-    String body = exchange.path("body").textValue();
-    assertThat(cluster.sendRequest(exchange.path("method").asText(), path, body))
-        .as("%s %s", path, body)
-        .isEqualTo(
-            new NodeClient.Response(exchange.path("status").asInt(), exchange.path("response")));
   }
 }

@@ -27,10 +27,11 @@ import wulan.server.security.CertificateAuthority;
  * Three masters and two data nodes, each its own process. Their ports are fixed, because a fixture
  * stores the masters' addresses, so a file lock makes concurrent test runs take turns.
  */
-public final class FixtureCluster implements AutoCloseable {
+public final class FixtureCluster implements FixtureClient, AutoCloseable {
   private static final int FIRST_HTTP_PORT = 18_300;
 
   private final ClusterOptions options = new ClusterOptions();
+  private final Path caCertificate;
   private final NodeClient client;
   private final FileChannel portLock;
 
@@ -47,7 +48,8 @@ public final class FixtureCluster implements AutoCloseable {
     CertificateAuthority authority = new CertificateAuthority(directory.resolve("certificates"));
     String secret = authority.createFiles(List.of(options.host), Duration.ofDays(1)).orElseThrow();
     options.securityDirectory = authority.getNodeDirectory().path();
-    client = new NodeClient(authority.getNodeDirectory().getCaCertificate(), "admin:" + secret);
+    caCertificate = authority.getNodeDirectory().getCaCertificate();
+    client = new NodeClient(caCertificate, "admin:" + secret);
     portLock =
         FileChannel.open(
             Path.of(System.getProperty("java.io.tmpdir"), "wulan-fixture-ports.lock"),
@@ -88,6 +90,10 @@ public final class FixtureCluster implements AutoCloseable {
 
   List<NodeProcess> listNodes() {
     return Manifest.planCluster(options).nodes();
+  }
+
+  List<NodeProcess> listDataNodes() {
+    return listNodes().stream().filter(node -> node.roles().contains("data")).toList();
   }
 
   /** Starts all nodes, and waits until they have joined and every copy is in sync. */
@@ -135,22 +141,26 @@ public final class FixtureCluster implements AutoCloseable {
     }
   }
 
-  NodeClient.Response sendRequest(String method, String path, String body)
+  /** Returns a client that authenticates with {@code credential}, which is NAME:SECRET. */
+  FixtureClient createClient(String credential) throws IOException {
+    NodeClient otherClient = new NodeClient(caCertificate, credential);
+    return (method, path, body) -> sendRequest(otherClient, method, path, body);
+  }
+
+  @Override
+  public NodeClient.Response sendRequest(String method, String path, String body)
       throws IOException, InterruptedException {
-    return client.sendRequest(
+    return sendRequest(client, method, path, body);
+  }
+
+  private NodeClient.Response sendRequest(
+      NodeClient sender, String method, String path, String body)
+      throws IOException, InterruptedException {
+    return sender.sendRequest(
         method,
         listNodes().getFirst().http() + path,
         body == null ? null : Json.parseJson(body),
         Duration.ofMinutes(2));
-  }
-
-  JsonNode sendOk(String method, String path, String body)
-      throws IOException, InterruptedException {
-    NodeClient.Response response = sendRequest(method, path, body);
-    assertThat(response.status())
-        .as("%s %s answered %s", method, path, response.body())
-        .isBetween(200, 299);
-    return response.body();
   }
 
   @Override

@@ -61,6 +61,7 @@ final class RecordSamples {
       case byte[] bytes -> HexFormat.of().formatHex(bytes);
       case int[] numbers -> Arrays.toString(numbers);
       case long[] numbers -> Arrays.toString(numbers);
+      case float[] numbers -> Arrays.toString(numbers);
       case double[] numbers -> Arrays.toString(numbers);
       case EncodedMessage message ->
           describeValue(message.decodeMessage(Message.class), isIncluded);
@@ -137,6 +138,7 @@ final class RecordSamples {
       case "EncodedMessage" -> EncodedMessage.encodeMessage(new Unit());
       case "int[]" -> new int[] {number, -1};
       case "long[]" -> new long[] {number, -1};
+      case "float[]" -> new float[] {number, -0.25f};
       case "double[]" -> new double[] {number, -0.5};
       case "byte[]" -> new byte[] {(byte) number, -1};
       default -> throw new IllegalArgumentException("no sample value for " + type);

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import wulan.runtime.Json;
 import wulan.server.TestCluster;
+import wulan.server.launcher.NodeClient;
 
 /** Restores, extends and prunes a snapshot repository that a release has written. */
 class SnapshotFixtureTest {
@@ -33,7 +34,7 @@ class SnapshotFixtureTest {
 
   @ParameterizedTest(name = "release {0}")
   @ValueSource(strings = {"0.2.0", "0.3.0"})
-  void opensRepositoryOfRelease(String release) throws IOException {
+  void opensRepositoryOfRelease(String release) throws Exception {
     FixtureCluster.extractArchive(getArchivePath(release), directory);
     JsonNode expected = Json.parseJson(Files.readAllBytes(directory.resolve("expected.json")));
     try (TestCluster cluster = startCluster()) {
@@ -48,13 +49,22 @@ class SnapshotFixtureTest {
       JsonNode third = takeSnapshot(cluster, "third");
       cluster.sendExpecting(200, "DELETE", "/_snapshot/backups/second", null);
       checkRestore(cluster, "third", third);
+
+      if (expected.has("features")) {
+        cluster.sendExpecting(
+            200, "POST", RESTORE_PATH.formatted("features"), "{'include_global_state':true}");
+        cluster.waitForGreen();
+        for (JsonNode exchange : expected.get("features")) {
+          createClient(cluster).checkExchange(exchange, "");
+        }
+      }
     }
   }
 
   /** Lets a released build write the fixture; see docs/formats.md. */
   @Test
   @EnabledIfSystemProperty(named = "wulan.fixture.release", matches = ".+")
-  void generateFixture() throws IOException {
+  void generateFixture() throws Exception {
     ObjectNode expected = Json.createObject();
     try (TestCluster cluster = startCluster()) {
       cluster.sendExpecting(200, "PUT", "/_index_template/cars", "{'index_patterns':['cars*']}");
@@ -69,6 +79,14 @@ class SnapshotFixtureTest {
       expected.set("first", takeSnapshot(cluster, "first"));
       writeListings(cluster, 2);
       expected.set("second", takeSnapshot(cluster, "second"));
+
+      FixtureFeatures.writeContent(createClient(cluster));
+      cluster.sendExpecting(
+          200,
+          "PUT",
+          "/_snapshot/backups/features?wait_for_completion=true",
+          "{'indices':'" + FixtureFeatures.INDEX_PATTERN + "'}");
+      expected.set("features", FixtureFeatures.recordExchanges(createClient(cluster)));
     }
     Path archivePath = getArchivePath(System.getProperty("wulan.fixture.release"));
     assertThat(archivePath).doesNotExist();
@@ -87,6 +105,13 @@ class SnapshotFixtureTest {
         "/_snapshot/backups",
         "{'type':'fs','settings':{'location':'" + location + "'}}");
     return cluster;
+  }
+
+  private static FixtureClient createClient(TestCluster cluster) {
+    return (method, path, body) -> {
+      TestCluster.Response response = cluster.sendRequest(method, path, body);
+      return new NodeClient.Response(response.status(), response.parseJson());
+    };
   }
 
   /** Replaces, updates or deletes every {@code round}th listing. */
