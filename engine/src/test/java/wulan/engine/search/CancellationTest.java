@@ -28,14 +28,16 @@ class CancellationTest {
         new SearchedShard(
             directory,
             """
-            {"title": {"type": "text"}, "body": {"type": "text"}, "code": {"type": "keyword"}, "price": {"type": "long"}}""");
+            {"title": {"type": "text"}, "body": {"type": "text"}, "code": {"type": "keyword"}, "price": {"type": "long"},
+             "rank": {"type": "long"}}""");
     // A page of equal titles ends the search. No body reaches the sum of its terms' highest scores,
-    // so a search of the default size has to score all of them.
+    // so a search of the default size has to score all of them. The rank rises with each document, so
+    // no score skips a later one.
     shard.addDocuments(
         DOC_COUNT,
         n ->
-            "{\"title\":\"red bike\",\"body\":\"%s\",\"code\":\"c%d\",\"price\":%d}"
-                .formatted(n % 2 == 0 ? "red red red bike" : "red bike bike bike", n, n % 977));
+            "{\"title\":\"red bike\",\"body\":\"%s\",\"code\":\"c%d\",\"price\":%d,\"rank\":%d}"
+                .formatted(n % 2 == 0 ? "red red red bike" : "red bike bike bike", n, n % 977, n));
     shard.getStore().forceMerge(1);
     shard.getStore().refreshReader();
   }
@@ -53,6 +55,7 @@ class CancellationTest {
         "{'query':{'match_phrase':{'title':'red bike'}},'size':0}",
         "{'query':{'wildcard':{'code':'*x'}}}",
         "{'query':{'function_score':{'field_value_factor':{'field':'price','modifier':'reciprocal'}}}}",
+        "{'query':{'function_score':{'field_value_factor':{'field':'rank'}}}}",
         "{'sort':[{'code':{'missing':'c'}}]}",
         "{'sort':[{'price':{'mode':'avg'}}]}",
         "{'size':0,'aggs':{'a':{'terms':{'field':'code'}}}}",
