@@ -55,6 +55,26 @@ class TermVectorsApiTest {
   }
 
   @Test
+  void countsKeywordsThatExceedTheLimitsOfPatterns() {
+    cluster.sendExpecting(
+        200, "PUT", "/links", "{'mappings':{'properties':{'url':{'type':'keyword'}}}}");
+    String longUrl = "a?b*" + "c".repeat(2000);
+    String manyUrls =
+        IntStream.range(0, 900)
+            .mapToObj(number -> "'" + number + "d".repeat(200) + "'")
+            .collect(Collectors.joining(","));
+    cluster.sendExpecting(201, "PUT", "/links/_doc/1", "{'url':'" + longUrl + "'}");
+    cluster.sendExpecting(201, "PUT", "/links/_doc/2", "{'url':[" + manyUrls + "]}");
+
+    JsonNode documents =
+        cluster.sendOk("GET", "/links/_mtermvectors?ids=2,1&fields=url&term_statistics", null);
+
+    assertThat(documents.findValues("error")).isEmpty();
+    assertThat(documents.findValuesAsText("doc_freq")).hasSize(901).containsOnly("1");
+    assertThat(documents.at("/docs/1/term_vectors/url/terms").has(longUrl)).isTrue();
+  }
+
+  @Test
   void refusesAGivenDocumentOnWhichTheAnalyzerFails() {
     cluster.sendExpecting(
         200,

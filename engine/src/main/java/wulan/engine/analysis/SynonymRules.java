@@ -62,12 +62,12 @@ final class SynonymRules {
 
   /** Returns {@code elements} as lines of Solr's format, whatever the option {@code format} is. */
   private static List<String> readSolrLines(ComponentOptions options, List<String> elements) {
+    String format = options.hasNewOption("format") ? options.getString("format", "solr") : "solr";
     if (!options.readsListsAsLines()) {
       return elements;
     }
     List<String> lines =
         ListLines.readLines(elements).stream().map(ListLines::stripSpaces).toList();
-    String format = options.getString("format", "solr");
     return switch (format.toLowerCase(Locale.ROOT)) {
       case "solr" -> lines;
       case "wordnet" -> convertWordNetLines(options, ListLines.readRules(lines));

@@ -143,7 +143,7 @@ final class TokenFilters {
       case "stemmer_override" -> Stemmers.createStemmerOverride(options);
       case "synonym", "synonym_graph" -> {
         boolean ignoreCase =
-            options.readsListsAsLines() && options.getBoolean("ignore_case", false);
+            options.hasNewOption("ignore_case") && options.getBoolean("ignore_case", false);
         SynonymMap synonyms = SynonymRules.parseSynonyms(options, precedingChain, ignoreCase);
         yield input ->
             synonyms.fst == null

@@ -13,6 +13,7 @@ import org.apache.lucene.search.MultiTermQuery;
 import org.apache.lucene.search.MultiTermQuery.RewriteMethod;
 import org.apache.lucene.search.PrefixQuery;
 import org.apache.lucene.search.Query;
+import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.search.WildcardQuery;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.automaton.Automata;
@@ -35,6 +36,7 @@ final class PatternQueries {
   private static final long MAX_AUTOMATON_BYTES = 16 << 20;
   private static final Pattern TOP_TERMS =
       Pattern.compile("top_terms_(boost_|blended_freqs_)?(\\d{1,9})");
+  private static final Pattern ESCAPE = Pattern.compile("\\\\(.)");
   private static final Pattern WILDCARD_LITERAL =
       Pattern.compile("[^\\\\?*]+|(\\\\.|[?*])", Pattern.DOTALL);
 
@@ -130,8 +132,19 @@ final class PatternQueries {
 
   Query createWildcardQuery(SchemaField field, Wildcard wildcard) {
     checkType(field, "wildcard");
-    checkLength(wildcard.pattern().length());
     String pattern = wildcard.pattern();
+    if ("scoring_boolean".equals(wildcard.rewrite())
+        && !wildcard.caseInsensitive()
+        && field.isIndexed()
+        && field.getType() == FieldType.KEYWORD) {
+      String literal = ESCAPE.matcher(pattern).replaceAll("$1");
+      if (escapeWildcard(literal).equals(pattern)) {
+        // This is how _termvectors scores a keyword. Without an automaton, it needs no limit.
+        return new TermQuery(
+            new Term(field.getPath(), field.addKey(ValueQueries.createTerm(field, literal))));
+      }
+    }
+    checkLength(pattern.length());
     if (field.getType() == FieldType.KEYWORD) {
       pattern = normalizeWildcard(field, field.getSearchAnalyzer().analyzer(), pattern);
     }

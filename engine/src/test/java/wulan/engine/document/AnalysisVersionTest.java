@@ -53,6 +53,8 @@ class AnalysisVersionTest {
         "'analysis.filter.f.type':'stemmer','analysis.filter.f.language':'czech'",
         "'analysis.filter.f.type':'multiplexer','analysis.filter.f.filters':'lowercase'",
         "'analysis.filter.f.type':'word_delimiter','analysis.filter.f.type_table':'- => ALPHA'",
+        "'analysis.filter.f.type':'synonym','analysis.filter.f.synonyms':'a,b','analysis.filter.f.format':'solr'",
+        "'analysis.filter.f.type':'synonym','analysis.filter.f.synonyms':'a,b','analysis.filter.f.ignore_case':true",
         "'similarity.default.type':'boolean'"
       })
   void refusesALaterComponentInAnIndexOfVersion3(String settings) {
