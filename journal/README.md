@@ -172,6 +172,8 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A reverted mapping change lifted the step limit](bugs/api/step-limit-after-a-reverted-mapping-change.md)
 - [The step limit left a text of 0.2.0 unindexed](bugs/api/step-limit-applied-to-earlier-texts.md)
 - [Stored values were compared and printed by the wrong text](bugs/api/stored-values-compared-as-text.md)
+- [Two synonym options were called unsupported before the finalization](bugs/api/synonym-options-before-finalization.md)
+- [Term vectors of a long keyword got a 400](bugs/api/term-vectors-of-a-long-keyword.md)
 - [Term vectors of a text that cannot be analyzed got a 500](bugs/api/term-vectors-of-an-unanalyzable-text.md)
 - [A text that ended in half an emoji was not found](bugs/api/truncated-emoji.md)
 - [A regular expression hung every copy of a shard, or left a document unindexed](bugs/api/unbounded-regular-expressions.md)

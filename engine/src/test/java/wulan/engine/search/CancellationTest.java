@@ -31,7 +31,8 @@ class CancellationTest {
             {"title": {"type": "text"}, "body": {"type": "text"}, "code": {"type": "keyword"}, "price": {"type": "long"},
              "rank": {"type": "long"}}""");
     // A page of equal titles ends the search. No body reaches the sum of its terms' highest scores,
-    // so a search of the default size has to score all of them. The rank rises with each document, so
+    // so a search of the default size has to score all of them. The rank rises with each document,
+    // so
     // no score skips a later one.
     shard.addDocuments(
         DOC_COUNT,

@@ -92,6 +92,7 @@ class ClusterFixtureGenerator {
       writeListings(cluster, 2, 4);
       cluster.sendOk("POST", "/_refresh", null);
       ArrayNode expected = recordResponses(cluster).addAll(jobExchanges);
+      assertThat(FixtureJobs.listRunningJobs(cluster)).hasSize(2);
       if (ending.equals("killed")) {
         cluster.killNodes();
       } else {
@@ -159,7 +160,10 @@ class ClusterFixtureGenerator {
       TestCluster.waitUntil(
           () -> {
             for (int i = 0; i < SEARCHES_PER_POLL; i++) {
-              cluster.sendOk("GET", "/plain/_search?q=sepeda&_source=false&preference=_only_nodes:" + node.name(), null);
+              cluster.sendOk(
+                  "GET",
+                  "/plain/_search?q=sepeda&_source=false&preference=_only_nodes:" + node.name(),
+                  null);
             }
             String[] fileNames = getSharedDirectory(node).toFile().list();
             return fileNames != null && fileNames.length > 0;
@@ -243,14 +247,14 @@ class ClusterFixtureGenerator {
       for (String query : QUERIES) {
         requests.add(
             new Request(
-              "POST",
-              "/"
-                  + index
-                  + "/_search?filter_path=hits.total,hits.hits._id,hits.hits._source,aggregations",
-              """
+                "POST",
+                "/"
+                    + index
+                    + "/_search?filter_path=hits.total,hits.hits._id,hits.hits._source,aggregations",
+                """
               {"query": %s, "size": 100, "sort": "number", "_source": ["price", "seller.name"],
                "aggs": {"cities": {"terms": {"field": "town"}}, "prices": {"sum": {"field": "price"}}}}"""
-                  .formatted(query)));
+                    .formatted(query)));
       }
     }
     ArrayNode exchanges = FixtureFeatures.recordExchanges(cluster);

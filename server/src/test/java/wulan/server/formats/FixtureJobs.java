@@ -27,7 +27,9 @@ final class FixtureJobs {
   static List<JsonNode> startJobs(FixtureCluster cluster) throws Exception {
     for (String index : List.of("job-finished", "job-updated", "job-copy")) {
       cluster.sendOk(
-          "PUT", "/" + index, "{\"mappings\": {\"properties\": {\"views\": {\"type\": \"long\"}}}}");
+          "PUT",
+          "/" + index,
+          "{\"mappings\": {\"properties\": {\"views\": {\"type\": \"long\"}}}}");
     }
     for (int number = 0; number < DOCUMENT_COUNT; number++) {
       cluster.sendOk("PUT", "/job-finished/_doc/" + number, "{\"views\": 0}");
@@ -51,7 +53,8 @@ final class FixtureJobs {
                 .formatted(SCRIPT));
     TestCluster.waitUntil(
         () ->
-            countViewedDocuments(cluster, "job-updated") > 0 && countViewedDocuments(cluster, "job-copy") > 0);
+            countViewedDocuments(cluster, "job-updated") > 0
+                && countViewedDocuments(cluster, "job-copy") > 0);
     return List.of(
         createOutcomeExchange(finishedTask, "updated"),
         createOutcomeExchange(updateTask, "updated"),
@@ -60,9 +63,12 @@ final class FixtureJobs {
         createViewsExchange("job-copy", 2 * VIEW_INCREMENT));
   }
 
+  static JsonNode listRunningJobs(FixtureClient client) throws IOException, InterruptedException {
+    return client.sendOk("GET", "/_tasks?group_by=none&actions=*write*", null).path("tasks");
+  }
+
   static void removeThrottles(FixtureClient client) throws IOException, InterruptedException {
-    for (JsonNode task :
-        client.sendOk("GET", "/_tasks?group_by=none&actions=*write*", null).path("tasks")) {
+    for (JsonNode task : listRunningJobs(client)) {
       String endpoint =
           task.path("action").asText().endsWith("reindex") ? "_reindex" : "_update_by_query";
       client.sendOk(
