@@ -41,5 +41,5 @@ The scheduling variants save no CPU time, and their medians are within the noise
 Half of each machine's nodes ran with less inlining (60, 400, 6). They needed 35% less time in C2, and when warm 10% more CPU time for each request, so the default stays.
 A `slow_node_threshold` of 50 ms marked five machines within 75 s, and their rebuilds raised the p99s from about 100 ms to between 200 and 600.
 
-**The p99 did not follow any variant.** It was between 0.6 and 11 s, and highest while a machine was marked as slow. Such a machine had lost its copies, but still coordinated 4% of the requests, and nearly all of those took over 100 ms.
-So `/_ready` now fails on a slow node.
+**The p99 did not follow any variant.** It was between 0.6 and 11 s, and highest while a machine was marked as slow. Such a machine had lost its copies, but still coordinated 4% of the requests, and its searches took 0.3 to 0.6 s on average.
+Beyond about 0.7 s the generators' 24 connections to a node are all in use, and requests then queue for seconds. So `/_ready` now fails on a slow node.
