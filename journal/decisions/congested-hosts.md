@@ -25,7 +25,9 @@ The model showed a cause that I had not seen in the logs: **each rejoin cleared 
 | A slow node has four times the silence timeout. | Its shards have failed over, so an eviction can only end last copies. |
 | Copies of a slow node are rebuilt after 15 s instead of 60 s. | The delay is for restarts. It shortens the time in which the loss of a zone is red, and costs more copying when slow hosts change often. |
 | No mark for lateness while most nodes have restarted within 90 s. | After a power loss, each mark kept copies out of sync for at least 30 s, and moved load to nodes as cold. |
-| The leader counts an online slow node as reached when masters compare their reach. | One seed of seven had an election every 10 s at 25% loss. Each restarted the delay of the rebuild, so none began. |
+| The leader counts an online node as reached when masters compare their reach. | One seed of seven had an election every 10 s at 25% loss. Each restarted the delay of the rebuild, so none began. Exempting only slow nodes left up to six elections in 160 s, with two changing hosts of nine. |
+
+With those two hosts of nine, the second exceeds the limit on marks, so writes stay slow. At 20 to 30% loss, up to three of 144 shards were red at times.
 
 Catch-ups needed no change, because they are outside the [background budget](background-budget.md).
 

@@ -66,6 +66,23 @@ class SlowNodeKnownIssuesTest {
     assertThat(load.getMaxRedShardCount()).isZero();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A node with under three unreachable peers is neither evicted nor marked as slow.",
+      withExceptions = AssertionError.class)
+  void writesRecoverFromAnEvenSplitWithoutRelays() {
+    startLoad(nodes.subList(0, 1));
+    checked.simulation.getNetwork().blockRelays();
+    checked
+        .simulation
+        .getNetwork()
+        .partitionNetwork(
+            List.of(nodes.get(0).getAddress(), nodes.get(2).getAddress()),
+            List.of(nodes.get(1).getAddress(), nodes.get(3).getAddress()));
+
+    assertThatWritesRecover();
+  }
+
   private void startLoad(List<SimulatedNode> clients) {
     checked.supervisor.superviseNodes();
     checked.waitUntilGreen(_ -> true);

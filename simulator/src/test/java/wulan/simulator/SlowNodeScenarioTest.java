@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import wulan.master.protocol.Heartbeat;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
@@ -16,6 +19,7 @@ import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
 import wulan.runtime.network.Lane;
 import wulan.runtime.network.NodeAddress;
+import wulan.runtime.network.Rpc;
 import wulan.simulation.CpuModel;
 import wulan.simulation.SimulatedMachine;
 import wulan.simulation.SimulatedNetwork;
@@ -332,8 +336,9 @@ class SlowNodeScenarioTest {
   }
 
   /** Each node of that index has at most one replication partner, and its primary gets no write. */
-  @Test
-  void isolatedNodeWithoutReplicationTrafficFailsOver() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void isolatedNodesWithoutReplicationTrafficFailOver(int islandSize) {
     checked.admin.createIndex(
         cluster.listMasters().getFirst().getProcess(),
         checked.admin.describeIndex("small", 1, 1, Settings.EMPTY),
@@ -344,15 +349,22 @@ class SlowNodeScenarioTest {
             .filter(node -> !listShardsWithPrimary(node).isEmpty())
             .findFirst()
             .orElseThrow();
-    List<SimulatedNode> others = dataNodes.stream().filter(node -> node != isolated).toList();
+    List<SimulatedNode> island =
+        Stream.concat(
+                Stream.of(isolated),
+                dataNodes.stream()
+                    .filter(node -> node != isolated && node.getZone().equals(isolated.getZone())))
+            .limit(islandSize)
+            .toList();
+    List<SimulatedNode> others = dataNodes.stream().filter(node -> !island.contains(node)).toList();
     startLoad(others, 20);
     runSeconds(3);
     Cancellable relayBlock = network.blockRelays();
-    network.partitionNetwork(List.of(isolated.getAddress()), listAddresses(others));
+    network.partitionNetwork(listAddresses(island), listAddresses(others));
 
     runSeconds(10);
 
-    assertThat(describeDamage()).isEqualTo("1 evictions, 0 red shards");
+    assertThat(describeDamage()).isEqualTo(islandSize + " evictions, 0 red shards");
     assertThat(load.takeMaxWriteMillis()).isLessThan(3000);
     relayBlock.cancelTask();
   }
@@ -437,6 +449,29 @@ class SlowNodeScenarioTest {
 
     assertThat(getState().term()).isEqualTo(term);
     assertThat(describeDamage()).isEqualTo(NO_DAMAGE);
+  }
+
+  @Test
+  void lossyLinkOfAnOnlineNodeCausesNoElection() {
+    NodeAddress lossy = dataNodes.getLast().getAddress();
+    NodeAddress leader = cluster.findLeader().node().getAddress();
+    long term = getState().term();
+    startLoad(dataNodes, 20);
+    AtomicInteger replyCount = new AtomicInteger();
+    Cancellable filter =
+        network.addFilter(
+            (source, destination, message) ->
+                !source.equals(leader)
+                    || !destination.equals(lossy)
+                    || (message instanceof Heartbeat.Reply
+                        ? replyCount.incrementAndGet() % 2 == 0
+                        : !(message instanceof Rpc.Call)));
+
+    runSeconds(15);
+
+    assertThat(getState().term()).isEqualTo(term);
+    assertThat(describeDamage()).isEqualTo(NO_DAMAGE);
+    filter.cancelTask();
   }
 
   /** Handing over to any master that reaches a node which the leader does not would cycle. */

@@ -1,6 +1,7 @@
 package wulan.master.service;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -113,14 +114,14 @@ final class ReachSurvey {
   }
 
   /**
-   * The leader counts these as reached, because the links of a congested node stall at random. One
-   * that it lastingly fails to reach goes offline.
+   * The leader counts these as reached, because the links of a congested node stall at random, and
+   * a node that it lastingly fails to reach soon goes offline. Returns 0 if they are the majority,
+   * whose offline marks are delayed.
    */
-  private int countSilentSlowNodes() {
-    return (int)
-        state.nodes().values().stream()
-            .filter(node -> node.online() && node.slow() && !answerNanos.containsKey(node.getId()))
-            .count();
+  private int countSilentOnlineNodes() {
+    List<NodeInfo> nodes = state.nodes().values().stream().filter(NodeInfo::online).toList();
+    int count = (int) nodes.stream().filter(node -> !answerNanos.containsKey(node.getId())).count();
+    return 2 * count > nodes.size() ? 0 : count;
   }
 
   private void handleReport(NodeIdentity sender, ReachReport report) {
@@ -129,7 +130,7 @@ final class ReachSurvey {
     }
     extendSurvey();
     long nowNanos = lane.scheduler().getNanos();
-    int localCount = countReachedNodes() + countSilentSlowNodes();
+    int localCount = countReachedNodes() + countSilentOnlineNodes();
     Superiority previous = superiorities.remove(sender.address());
     if (report.nodeCount() <= localCount) {
       return;
