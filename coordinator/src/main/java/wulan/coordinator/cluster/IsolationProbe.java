@@ -17,23 +17,22 @@ import wulan.state.node.Ping;
 /**
  * Finds out whether this data node is cut off from most others. Replication shows that only for a
  * node with three partners that receive writes. The node pings one of a few peers in each heartbeat
- * interval, and all of them after a ping without an answer. Control loop only.
+ * interval, and the others after a ping without an answer. A silent peer gets further pings only
+ * while most are silent, because it can be congested. Control loop only.
  */
 final class IsolationProbe {
   /** Two for each of three zones, so that the nodes of an isolated zone lack most of theirs. */
   private static final int PEER_COUNT = 6;
 
-  /** The first of this many pings has been unanswered for two intervals. */
-  private static final int UNREACHABLE_PING_COUNT = 3;
-
+  private static final int UNREACHABLE_TICKS = 2;
   private static final int PEER_SELECTION_TICKS = 10;
   private static final long PING_TIMEOUT_NANOS = 8 * Heartbeat.INTERVAL_NANOS;
 
   private final Lane lane;
   private final NodeIdentity identity;
 
-  /** By peer, the pings since its latest answer. A peer without any has no entry. */
-  private final Map<NodeIdentity, Integer> unansweredCounts = new HashMap<>();
+  /** By peer, the tick of the first ping since its latest answer, if there is one. */
+  private final Map<NodeIdentity, Long> silenceStartTicks = new HashMap<>();
 
   private List<NodeIdentity> peers = List.of();
   private long tick;
@@ -47,7 +46,7 @@ final class IsolationProbe {
   List<NodeIdentity> listUnreachablePeers() {
     List<NodeIdentity> unreachablePeers =
         peers.stream()
-            .filter(peer -> unansweredCounts.getOrDefault(peer, 0) >= UNREACHABLE_PING_COUNT)
+            .filter(peer -> tick - silenceStartTicks.getOrDefault(peer, tick) >= UNREACHABLE_TICKS)
             .toList();
     return 2 * unreachablePeers.size() > peers.size() ? unreachablePeers : List.of();
   }
@@ -56,11 +55,13 @@ final class IsolationProbe {
   void handleTick(ClusterState state) {
     if (tick++ % PEER_SELECTION_TICKS == 0 || peers.isEmpty()) {
       peers = selectPeers(state);
-      unansweredCounts.keySet().retainAll(peers);
+      silenceStartTicks.keySet().retainAll(peers);
     }
-    boolean hasNewSilence = unansweredCounts.containsValue(1);
+    boolean hasNewSilence = silenceStartTicks.containsValue(tick - 1);
+    boolean mostAreSilent = 2 * silenceStartTicks.size() > peers.size();
     for (int i = 0; i < peers.size(); i++) {
-      if (hasNewSilence || i == tick % peers.size() || unansweredCounts.containsKey(peers.get(i))) {
+      boolean silent = silenceStartTicks.containsKey(peers.get(i));
+      if (i == tick % peers.size() || (silent ? mostAreSilent : hasNewSilence)) {
         sendPing(peers.get(i));
       }
     }
@@ -85,12 +86,12 @@ final class IsolationProbe {
   }
 
   private void sendPing(NodeIdentity peer) {
-    unansweredCounts.merge(peer, 1, Integer::sum);
+    silenceStartTicks.putIfAbsent(peer, tick);
     lane.rpc()
         .callNode(
             peer.address(),
             new Ping(),
             PING_TIMEOUT_NANOS,
-            Callback.createCallback(_ -> unansweredCounts.remove(peer), _ -> {}));
+            Callback.createCallback(_ -> silenceStartTicks.remove(peer), _ -> {}));
   }
 }

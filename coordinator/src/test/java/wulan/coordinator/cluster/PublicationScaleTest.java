@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -22,6 +24,7 @@ import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.MessageTypes;
+import wulan.runtime.network.NodeAddress;
 import wulan.state.MasterClient;
 import wulan.state.StateChange;
 import wulan.state.shard.ShardCopy;
@@ -94,11 +97,13 @@ class PublicationScaleTest {
   private void sendChangesPastAnUnreadSocket(Node leader, ShardId shardId) {
     Node frozen = cluster.dataNodes.getLast();
     frozen.machine.setPaused(true);
-    AtomicInteger unreadCount = new AtomicInteger();
+    Map<NodeAddress, Integer> unreadCounts = new HashMap<>();
     Cancellable filter =
         cluster.network.addFilter(
-            (_, destination, _) -> {
-              unreadCount.addAndGet(destination.equals(frozen.getAddress()) ? 1 : 0);
+            (source, destination, _) -> {
+              if (destination.equals(frozen.getAddress())) {
+                unreadCounts.merge(source, 1, Integer::sum);
+              }
               return true;
             });
     AtomicInteger completedCount = new AtomicInteger();
@@ -119,7 +124,9 @@ class PublicationScaleTest {
     cluster.runSeconds(1);
     filter.cancelTask();
     assertThat(completedCount).hasValue(300);
-    assertThat(unreadCount).hasValueLessThan(20);
+    // Besides the master, only the few nodes that check their own isolation send it anything.
+    assertThat(unreadCounts).hasSizeLessThan(10).containsKey(leader.getAddress());
+    assertThat(unreadCounts.values()).allMatch(count -> count < 20);
     frozen.machine.setPaused(false);
     cluster.awaitConvergence();
   }
