@@ -141,5 +141,52 @@ No answer was wrong, because a node sorts its shards. `ShardAttemptTrackerTest.r
   The code for format version 3, such as `LegacyRevocation`, stays for the rolling upgrade.
 - The value `feedback` of `cluster.routing.recovery.throttle` keeps its name. Clusters of 0.3.0 have stored it and refuse any other, so a new name would be a second
   one for the same mode. The budget that it selects still follows the node's traffic.
-- Not reproduced: the periodic tasks of `StoreMaintenance`, `SharedIndexes` and `ProcessRuntime` would end silently after an unchecked exception, as
-  `scheduleWithFixedDelay` specifies. No path to such an exception was found.
+
+## The second review of 0.4.0
+
+A fourth model, which wrote none of the code, read the riskiest parts that the third had left, checked the libraries' contracts, and compared random searches on real nodes.
+
+| defect | found by | effect |
+|---|---|---|
+| [A scorer was used after a failed script, and scripts failed on other nesting levels](../bugs/search/scorer-after-a-failed-script.md) | random saved searches | A nested query silently lost its hits, and a percolation of nested listings failed. |
+| [A connection without a socket was closed off its loop](../bugs/operations/connection-closed-off-its-loop.md) | Netty's source | A race on a lane's maps, in a process without file descriptors. |
+| A periodic task ended silently after an exception | the JDK's contract | No path to such an exception is known. `PeriodicTasks` now logs it and continues, and `ArchitectureTest` allows no other way to schedule one outside `bench`. Stopping the node was rejected, because no failure of a shared index may fail a shard. |
+
+| area | read | not read |
+|---|---|---|
+| searches | the changed classes of `engine.plan`, two thirds of those of `engine.search`, the score functions, `VectorKernels`, `ExactSum`, `ScriptValues` | the rest of `engine.search` and `engine.index`, the collectors of aggregations, suggesters, analysis |
+| storage | `engine.store.shared` again, the mergers of `engine.index.format`, `DocIds`, `DocRuns`, the block cache, `CommitReceiver` | the writers and the other readers of the format, `StoreState`, `store.tail` |
+| recovery | `replication.recovery`, `InSyncTracker` | |
+| jobs | the scheduler, the workers, the second pass, the swap, `JobBatchResolver`, `SkipLedger` | `JobPlanner`, `JobStarter`, `MatchLists`, `ReindexConflictPolicy`, the rules of format version 3 |
+| scripts | the parser and the compiler | |
+| master | failure detection, membership, acknowledgements, `LoadModel`, `MovePacer`, `Vacancies` | the rest of the allocator, `master.shard`, `master.metadata` |
+| others | `transport`, `S3BlobStore` | `Rpc`, `SearchPool`, `StateApplier`, most REST handlers, `bench`, the simulator |
+
+### Contracts of the libraries
+
+| library | source of the facts | result |
+|---|---|---|
+| Netty | public copies of `AbstractBootstrap`, and of `SingleThreadIoEventLoop` from before the release of 4.2; neither is 4.2.21 | The defect above. The loop tests its thread through `inEventLoop`, which `DetachableEventLoop` overrides. Each buffer that `transport` allocates goes to a channel, which releases it. |
+| JDK 25 | `src.zip` | An arena's scope is the session that each of its segments refers to, so the cleaner of `SectionImage` cannot run early. No product code interrupts a thread, so no interrupt closes a file channel. A failed fsync of a directory is reported. The vector kernels were only read. |
+| S3 | the SDK's documentation of `If-Match` and `If-None-Match` | 412 and 409 both count as a lost race, and callers allow for a retry that loses against its own first attempt. Nothing uses multipart uploads. No request went to Amazon's service. |
+| Lucene 10.6.0 | the bytecode of the block join, and its assertions, which were enabled in all random runs | The one assertion that failed is the first defect above. Its sources were not available. |
+
+### Random searches
+
+The indices had 20,000 to 120,000 documents in 3 to 8 shards, with nested objects or an index sort. Every node got the same edits between the searches. The generators are not in the repository.
+
+| requests | check | result |
+|---|---|---|
+| 27,000 searches with aggregations, sorts, collapses and rescores | equal with the shared index, without it, and on release 0.3.0 | Only documented differences from 0.3.0: the edges of a box, the last digit of a sum, and `min_doc_count: 0`. |
+| 27,000 searches that also use the new features | equal with the shared index, without it, and on four data nodes with replicas, while nodes are killed every 45 s | The failed script above. Otherwise only the doc IDs in the texts of explanations differ, which is probably also what the third review's three unexamined differences were. |
+| 3.3 million pairs of a saved search and a listing | a percolation matches exactly if a search does | No difference, but the failed script above. |
+| 7,400 searches with scripts that fail on excluded documents | equal to the search with a guarded script, or a reported failure | No difference after the fix. |
+| writes and searches on a node that could open no file for 20 s | it recovers by itself, and has at least the acknowledged documents | It did. Its writes and searches got a 503 meanwhile. |
+
+### The shorter manual
+
+The removed text of the guides, the reference, the guarantees and the changelog was compared with what remains. That of `docs/internals`, `observability.md`, `queries.md` and the pages on vectors, saved searches and suggesters was only searched for limits and instructions.
+No promise of `guarantees.md` and no upgrade step was lost. Eighteen limits and caveats were restored, such as that the snapshots of a deleted index still expire.
+
+`bin/bench-alerts` is right to count from the second missed snapshot, because the alert's condition begins then, and the runbook says so. The 5 s are therefore the delay of the monitoring, and not the time from a repository's failure.
+That is the wait for the next scheduled snapshot, and then ten minutes of retries or one more scheduled time. The runbook now names those ten minutes.
