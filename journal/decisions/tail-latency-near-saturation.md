@@ -50,6 +50,7 @@ so its positions were read again for each document, which took 3 s; the buffer n
   so the result depends on how the nodes were started. A starved thread also delays a safepoint, and cannot raise its priority again.
 - **My first threshold for a member's own searches had a memory of 5 s.** A burst of unusual subsets crossed it, and then 25 shards loaded their indexes and flushed their tails at once, which took 1.2 cores for 4 s.
   The memory of a minute removed that, and made the next such burst slower, because nothing was loaded. That led to the fourth row.
+  The changing subsets of a rebuild then still crossed it, and reordering took a quarter of each node for 25 s. A burst now has to last for 40 s.
 - **A pause goal of 50 ms** gave 33 pauses of 33 ms in place of 57 of 24 ms, a quarter less in total. A search of ten nodes is better served by the short ones. A tenuring threshold of 0 gained nothing.
 - **Inverting a member's tail only at its flush** was not built. A search by routing reaches each copy about once a second, and would invert it anyway. The inversion is 2.5% of the CPU time, and the flush would still need most of that.
 

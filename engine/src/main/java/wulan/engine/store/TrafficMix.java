@@ -23,14 +23,18 @@ final class TrafficMix {
    */
   private static final int DOCS_PER_RECENT_SEARCH = 512;
 
-  /** Own searches count for about a minute, so that a short burst of them starts no work. */
+  /** Own searches count for about a minute. */
   private static final double OWN_SEARCH_PERIOD_WEIGHT = 1 / 120.0;
+
+  /** A period counts at most this many times the required rate, so a burst needs 40 s to pass. */
+  private static final int MAX_OWN_SEARCH_RATE_FACTOR = 2;
 
   private final LongAdder ownSearchCount = new LongAdder();
   private final LongAdder searchCount = new LongAdder();
   private final LongAdder writeCount = new LongAdder();
   private double searchShare = (LOW_SEARCH_SHARE + HIGH_SEARCH_SHARE) / 2;
   private volatile double recentOwnSearchCount;
+  private volatile double requiredOwnSearchCount;
   private volatile Goal goal = Goal.FEW_SEGMENTS;
 
   void recordSearch() {
@@ -43,7 +47,15 @@ final class TrafficMix {
    */
   boolean recordOwnSearch(int docCount) {
     ownSearchCount.increment();
-    return (recentOwnSearchCount + ownSearchCount.sum()) * DOCS_PER_RECENT_SEARCH >= docCount;
+    requiredOwnSearchCount = (double) docCount / DOCS_PER_RECENT_SEARCH;
+    return recentOwnSearchCount + limitOwnSearches(ownSearchCount.sum()) >= requiredOwnSearchCount;
+  }
+
+  private double limitOwnSearches(long periodCount) {
+    return Math.min(
+        (double) periodCount,
+        Math.max(
+            1, MAX_OWN_SEARCH_RATE_FACTOR * OWN_SEARCH_PERIOD_WEIGHT * requiredOwnSearchCount));
   }
 
   void recordWrites(int count) {
@@ -59,7 +71,8 @@ final class TrafficMix {
   @SuppressWarnings("NonAtomicVolatileUpdate") // One thread ends the periods.
   boolean endPeriod() {
     recentOwnSearchCount =
-        (1 - OWN_SEARCH_PERIOD_WEIGHT) * recentOwnSearchCount + ownSearchCount.sumThenReset();
+        (1 - OWN_SEARCH_PERIOD_WEIGHT) * recentOwnSearchCount
+            + limitOwnSearches(ownSearchCount.sumThenReset());
     double searches = searchCount.sumThenReset();
     double total = searches + writeCount.sumThenReset();
     if (total > 0) {

@@ -241,7 +241,7 @@ class SharedIndexTest {
   @Test
   void ordersAMemberOnlyForFrequentSearchesOfItsOwnIndex() throws IOException {
     openGroup(Long.MAX_VALUE);
-    for (int id = 0; id < 20_000; id++) {
+    for (int id = 0; id < 3_000; id++) {
       group.applyEdit(0, "large" + id, "{\"kind\":\"k1\"}");
     }
     group.waitUntilServed();

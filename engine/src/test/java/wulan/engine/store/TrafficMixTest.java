@@ -9,6 +9,19 @@ class TrafficMixTest {
   private final TrafficMix mix = new TrafficMix();
 
   @Test
+  void ownSearchesAreFrequentOnlyAfterABurstHasLasted() {
+    TrafficMix ownMix = new TrafficMix();
+    int periodCount = 0;
+    for (boolean isFrequent = false; !isFrequent; periodCount++) {
+      for (int search = 0; search < 500; search++) {
+        isFrequent = ownMix.recordOwnSearch(170_000);
+      }
+      ownMix.endPeriod();
+    }
+    assertThat(periodCount).isBetween(60, 120);
+  }
+
+  @Test
   void followsTheSearchesForEachWrite() {
     assertThat(runPeriods(40, 10, 10)).isEqualTo(Goal.CHEAP_WRITES);
     assertThat(runPeriods(40, 40, 10)).isEqualTo(Goal.FEW_SEGMENTS);
