@@ -96,6 +96,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [Scatter and gather](decisions/scatter-and-gather.md)
 - [Scripts are compiled to bytecode, by a parser without a generator](decisions/script-compiler.md)
 - [Retried scroll pages](decisions/scroll-retries.md)
+- [Where a search's time goes on full shards](decisions/search-cost.md)
 - [The threads of a search, and its isolation](decisions/search-isolation.md)
 - [A search kernel that ranks best first](decisions/search-kernel.md)
 - [Explicit search phases, and one retry policy](decisions/search-phases.md)

@@ -87,4 +87,4 @@ The target of 5x is missed. About a third of a keyword search on 10 shards is fi
 A facet search under a price filter reads 2 bytes for each document of the matches' blocks. Only the price as a sort key would avoid that, at the cost of searches by distance.
 
 The kinds of `site` gained little, in one run against the build before these changes: collapse 1.34x, fuzzy 1.15x, autocomplete and rescore 1.1x, and deep pages nothing.
-A sort of all listings by a keyword took 1.05 to 1.4 times as long in three runs. Its time is in Lucene's comparators, which did not change, and the cause was not found.
+A sort of all listings by a keyword took 1.05 to 1.4 times as long in three runs. Its time is in Lucene's comparators, which did not change, and the cause was not found. [A later change](search-cost.md) made it 3.5 times as fast.
