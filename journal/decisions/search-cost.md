@@ -102,3 +102,15 @@ and the write path about 25 more. A replica would add to both figures. Release 0
   compiling a query takes 37 µs there, and decoding its 200 bytes 15. Only fewer node requests, or several requests for each wake-up, would change that by a large factor.
 - **Allocation is as flat.** The largest item, the sources of remote hits, is 5% of a search's bytes, and the ten largest are 23%.
 - **Document frequencies by shard** are 6 to 10% of the kernel. Tracking the rare terms too would remove about half of that, for 18 more bytes of heap for each document.
+
+## Three features with a small lead over OpenSearch
+
+One CPU profile of each (`wulan bench features`, a million listings, 4bc6fd17, 4 seconds). None was changed, because no single item exceeds a quarter of the time.
+
+| Feature | Largest shares of the node's CPU time |
+|---|---|
+| `avg` of a date range | reading the column 24%, the exact sum 23%, converting the bitmap to document numbers 12% |
+| `date_histogram` of a date range | reading the column 25%, counting by bucket 20%, converting the bitmap to document numbers 11% |
+| `rescore` | 15% in samples that probably belong to the decay's `exp` (the profiler attributes most to a neighbouring frame); every other engine method is at most 2% |
+
+Not tried: summing in vector lanes, and counting a histogram from the column's value order without reading the values.
