@@ -20,7 +20,7 @@ The model showed a cause that I had not seen in the logs: **each rejoin cleared 
 | The mark and its evidence outlast an eviction. An offline node counts as timely. | See above. A failed node still frees its share of the marks after 30 s. |
 | Half of a host's nodes being late for 5 s marks all of them, up to a tenth of the cluster. | The limit of 1% guards against a node that is late from its own load, which would move on with its shards. That does not make half of a host late. |
 | Each further mark of a host within 10 minutes doubles its time to clear, up to 4 minutes. | A host without load can look healthy. |
-| Late replies count as lateness, and the nodes of a host share theirs. A process that was evicted in the last 30 s gets no early mark. | Only late heartbeats and lease requests had lengthened the timeouts, and 58 evictions were for missed replies. |
+| Late replies count as lateness, and the nodes of a host share theirs. A process that has rejoined within 3 s of an eviction gets no early mark for 30 s. | Only late heartbeats and lease requests had lengthened the timeouts, and 58 evictions were for missed replies. At first every eviction had that effect, and a second real fault of a node then took 1.6 s to detect. |
 | A late node with three unreachable peers is marked slow, and evicted only after 10 s. | That was 61 evictions. A longer wait alone would let its primaries remove their replicas, after 2.8 s. |
 | A slow node has four times the silence timeout. | Its shards have failed over, so an eviction can only end last copies. |
 | Copies of a slow node are rebuilt after 15 s instead of 60 s. | The delay is for restarts. It shortens the time in which the loss of a zone is red, and costs more copying when slow hosts change often. |
@@ -52,3 +52,5 @@ I kept it, because it halves the time with one copy, and the stolen time of thos
 
 Its profile also showed two costs that grow with the cluster. Each lane rebuilt its list of 400 relay candidates ten times a second, which took 0.2 to 0.5% of the samples in its filter alone; the list is now kept until a node changes.
 And each state version costs a node about 1 ms, half of it because the data loop reconciles all 60 copies. I left that: it matters only during moves, and skipping copies could expose a missed wake-up.
+
+With these changes, 200 real nodes had 4 offline marks in 15 minutes, all in saturation. A threshold of 50 ms was worse: five hosts were marked in turn, and their rebuilds raised the p99 from 90 ms to between 200 and 600 ms.

@@ -384,6 +384,23 @@ class SlowNodeScenarioTest {
     assertThat(listSlowNodes()).containsExactly(dataNodes.getLast().getName());
   }
 
+  /** Both first pauses are too long to count as lateness. */
+  @ParameterizedTest
+  @CsvSource({"2, 1", "5, 2"})
+  void onlyANodeThatHasRejoinedAtOnceGetsNoFurtherEarlyMark(int pauseSeconds, int evictionCount) {
+    SimulatedMachine machine = dataNodes.getLast().getMachine();
+    startLoad(dataNodes.subList(0, 11), 20);
+    machine.setPaused(true);
+    runSeconds(pauseSeconds);
+    machine.setPaused(false);
+    runSeconds(10);
+
+    machine.setPaused(true);
+    runSeconds(1);
+
+    assertThat(load.getEvictionCount()).isEqualTo(evictionCount);
+  }
+
   @Test
   void slowNodeKeepsItsMarkThroughAnEviction() {
     SimulatedNode slowNode = dataNodes.getLast();

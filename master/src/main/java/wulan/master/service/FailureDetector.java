@@ -42,6 +42,10 @@ final class FailureDetector {
   private static final double LATENESS_DECAY_PER_TICK = 0.99;
   private static final int TOLERATED_EVICTION_COUNT = 2;
   private static final int EVICTION_MEMORY_TICKS = 300;
+
+  /** A process that rejoins this soon was evicted for a congestion, which tends to recur. */
+  private static final int NEEDLESS_EVICTION_TICKS = 30;
+
   private static final int STUCK_APPLIER_TICKS = 300;
   private static final long STALLED_NANOS = Nanos.ofSeconds(5);
 
@@ -69,6 +73,9 @@ final class FailureDetector {
     boolean suspected;
     int evictionCount;
     long evictionTick;
+
+    /** The first tick in which the process can get an early mark. */
+    long earlyMarkTick;
   }
 
   private final Network network;
@@ -208,10 +215,9 @@ final class FailureDetector {
         nodes.stream().filter(node -> !watchNode(node).suspected).toList();
     Predicate<NodeInfo> missesReplies =
         node -> missesReplies(watchNode(node), latenessTicks.applyAsDouble(node));
-    // A process that has rejoined was evicted for a pause or a congestion, which tends to recur.
     Predicate<NodeInfo> overdue =
         node ->
-            watchNode(node).evictionCount == 0
+            tick >= watchNode(node).earlyMarkTick
                 && (missesReplies.test(node)
                     || earlyMarks.isSilent(node, latenessTicks.applyAsDouble(node)));
     for (NodeInfo node : earlyMarks.selectNodes(state, unsuspectedNodes, overdue, tick)) {
@@ -329,6 +335,9 @@ final class FailureDetector {
     Observation observation = observations.computeIfAbsent(node.identity(), _ -> new Observation());
     if (observation.watchedStatusVersion != node.statusVersion()) {
       observation.watchedStatusVersion = node.statusVersion();
+      if (observation.suspected && tick - observation.evictionTick <= NEEDLESS_EVICTION_TICKS) {
+        observation.earlyMarkTick = tick + EVICTION_MEMORY_TICKS;
+      }
       observation.suspected = false;
       observation.disconnectCount = 0;
       observation.missedReplyCount = 0;
