@@ -133,6 +133,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 
 ## measurements
 
+- [Availability and background work in earlier builds](measurements/availability-before-0.4.0-was-frozen.md)
 - [Figures that the manual no longer has](measurements/before-0.4.0-was-frozen.md)
 - [The full node count before the last round of 0.4.0](measurements/full-count-before-the-last-round.md)
 

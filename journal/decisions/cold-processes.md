@@ -126,7 +126,7 @@ index metadata and a report from the source's copies, and was not built. A wrong
 
 ### Result
 
-[Availability](../../docs/measurements/availability.md#cold-nodes-and-restarts) has the comparison with release 0.3.0. A restart is 9 s shorter, and refuses under half as much after a crash of all nodes.
+[Another entry](../measurements/availability-before-0.4.0-was-frozen.md#cold-nodes-and-restarts) has the comparison with release 0.3.0. A restart is 9 s shorter, and refuses under half as much after a crash of all nodes.
 The first searches after a bulk load barely improved, and I did not profile that case at its size. In a smaller run, flushes and merges took 2 of 7 cores during the first 5 s of searches, and a first index has no order to inherit.
 On a saturated machine the warm-up of 10 s served only 517 operations, so it should perhaps end by a count instead.
 

@@ -30,7 +30,7 @@ The same mechanism replaced the purge of a shard that leaves. Its documents stay
 
 ## A node with 150 copies
 
-[The manual](../../docs/measurements/availability.md#a-full-node) has the runs. In the first one, on a saturated machine, the copies served 39 s after the node was ready. Two changes brought that to 4 to 7 s, together with a quieter machine; they were not measured apart:
+[Another entry](../measurements/availability-before-0.4.0-was-frozen.md#a-full-node) has the runs. In the first one, on a saturated machine, the copies served 39 s after the node was ready. Two changes brought that to 4 to 7 s, together with a quieter machine; they were not measured apart:
 
 - The files open during the warm-up instead of after it.
 - A restored file serves before its terms are tracked, which takes 0.15 s for a million listings.

@@ -44,6 +44,18 @@ That is 38% of all CPU time. No row is over 11% of it, and each is a flat profil
 Two steps of an import of 20 shards were also slow. Merging the terms of 150 inputs by a linear scan took a quarter of its time, and now uses a heap. The most frequent word had more repeats than the segment has documents,
 so its positions were read again for each document, which took 3 s; the buffer now keeps twice as many.
 
+## A rebuild
+
+Five nodes with one core each had 10 copies of 170,000 listings, and one was killed under 1,500 operations/s. Each row is one run of `bin/bench-background rebuild` on a new cluster, and adds its change to those above.
+
+| build | search / write p99 before, ms | during the copies | in the 25 s after them | what else ran |
+|---|---|---|---|---|
+| the changes above | 27 / 74 | 132 / 283 | 76 / 85 | The new copies were merged and reordered until a search had named them, beside their imports. |
+| a copy that arrives is imported when it opens | 27 / 52 | 90 / 93 | 29 / 51 | A quarter of each core reordered members, after the subsets had changed. |
+| own searches must last for 40 s | 21 / 36 | 73 / 84 | 25 / 42 | Of the 4 cores, the compilers took 0.5, the copies 0.7 and the imports 0.9. |
+
+The target of 1.3 times is missed. What remains is the work of the rebuild itself, on cores that have no other to spare. A copy is also searched on its unordered own index until its import ends.
+
 ## What did not work
 
 - **A low priority for merge threads.** Two processes that used half a core each raised the median search from 8 to 23 ms, and to 16 ms at nice 10 or with `SCHED_IDLE`. Linux weighs sessions before threads (`sched_autogroup`),
@@ -61,3 +73,6 @@ A node promotes 8 kB for each write, mostly arrays that its tails outgrow, so on
 
 After a restart, the compilers use 1.2 to 1.5 of 5 cores for 45 s, and a search costs twice its warm CPU time meanwhile. Half of the capacity is then an overload, whatever the stores do.
 After a load, the first build needs an estimated 60 s of one core for 50 copies, and searches cost four times as much until then.
+
+A bulk load did not get faster. Its cost is spread as in [the earlier profile](bulk-load.md): indexing 28%, flushes and commits 31% with Zstandard at 11, the collector 16% and the data loop 10%. Twice the speed still needs replicas that receive segments.
+The disk use is unchanged too: the shared index was 1.6 of a node's 5.7 GB, and is the price of its searches.
