@@ -10,3 +10,5 @@ With `SIGSTOP` and `SIGCONT` in place of the restarts, the copies were rebuilt a
 **Left.** A process that runs for over 30 s each time still restarts the delay, also if it never catches up.
 
 **Test.** `FlappingNodeTest.onlyALastingReturnRestartsTheDelay`, with `restartsProcess`.
+
+**On real processes,** the copies were then rebuilt within 76 s of the first kill.

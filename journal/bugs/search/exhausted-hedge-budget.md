@@ -12,3 +12,5 @@ Only the rule that hedges at half of the timeout remained.
 | **Charge nothing for a node that has been silent for ten times the allowed silence** | Chosen. That is 0.5 s in a healthy cluster, and up to 20 s in an overload, whose latencies were 8 s. |
 
 **Test.** `SearchIsolationTest.hedgesAroundAStoppedNodeAfterTheBudgetIsExhausted`.
+
+**On real processes,** the median request then took 2.4 s, as it did with a master in that run.
