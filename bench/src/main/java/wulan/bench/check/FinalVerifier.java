@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -31,6 +32,7 @@ import wulan.bench.workload.Traffic;
 public final class FinalVerifier {
   private static final int MAX_MULTI_GET_SIZE = 1000;
   private static final int QUERIES_PER_KIND = 3;
+  private static final int SCAN_BATCH_SIZE = 8192;
 
   private final HttpClient client;
   private final Model model;
@@ -102,11 +104,15 @@ public final class FinalVerifier {
     List<ExpectedAnswer> expectedAnswers =
         sampleQueries(index, traffic).stream().map(ExpectedAnswer::new).toList();
     IndexModel indexModel = model.getIndex(index);
-    for (int slot = 0; slot < indexModel.getSlotCount(); slot++) {
-      Listing listing = indexModel.getAcknowledgedListing(slot);
-      if (listing != null) {
-        expectedAnswers.forEach(expected -> expected.addListing(listing));
-      }
+    int slotCount = indexModel.getSlotCount();
+    for (int firstSlot = 0; firstSlot < slotCount; firstSlot += SCAN_BATCH_SIZE) {
+      List<Listing> listings =
+          IntStream.range(firstSlot, Math.min(slotCount, firstSlot + SCAN_BATCH_SIZE))
+              .parallel()
+              .mapToObj(indexModel::getAcknowledgedListing)
+              .filter(Objects::nonNull)
+              .toList();
+      expectedAnswers.parallelStream().forEach(expected -> listings.forEach(expected::addListing));
     }
     expectedAnswers.forEach(this::verifyQuery);
     return expectedAnswers.size();

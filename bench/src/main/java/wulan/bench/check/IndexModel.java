@@ -132,11 +132,16 @@ public final class IndexModel {
   }
 
   /** Returns the acknowledged content of a listing, or null if it is absent. */
-  synchronized @Nullable Listing getAcknowledgedListing(int slot) {
+  @Nullable Listing getAcknowledgedListing(int slot) {
     int id = partition.getId(slot);
-    int revision = acknowledgedRevisions[slot];
+    int revision;
+    int bumpSecond;
+    synchronized (this) { // The listing is generated outside the lock, for parallel scans.
+      revision = acknowledgedRevisions[slot];
+      bumpSecond = bumpSeconds[slot];
+    }
     return generator.isPresent(index, id, revision)
-        ? generator.generateListing(index, id, revision, bumpSeconds[slot])
+        ? generator.generateListing(index, id, revision, bumpSecond)
         : null;
   }
 
