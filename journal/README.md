@@ -55,7 +55,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A live reindex that catches up](decisions/live-reindex-catch-up.md)
 - [Moving an alias under edits](decisions/live-reindex.md)
 - [Statistics of live documents, corrected for each deletion](decisions/live-statistics.md)
-- [The highest load of `production`, twice during the work on 0.4.0](decisions/load-of-0.4.0.md)
+- [The highest load of `production` during the work on 0.4.0](decisions/load-of-0.4.0.md)
 - [What the manual keeps](decisions/manual.md)
 - [The master's CPU time in the failover of a zone](decisions/mass-failover.md)
 - [One tree of memory budgets](decisions/memory-budget-tree.md)
