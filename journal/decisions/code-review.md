@@ -155,12 +155,15 @@ A fourth model, which wrote none of the code, read the riskiest parts that the t
 | area | read | not read |
 |---|---|---|
 | searches | the changed classes of `engine.plan`, two thirds of those of `engine.search`, the score functions, `VectorKernels`, `ExactSum`, `ScriptValues` | the rest of `engine.search` and `engine.index`, the collectors of aggregations, suggesters, analysis |
-| storage | `engine.store.shared` again, the mergers of `engine.index.format`, `DocIds`, `DocRuns`, the block cache, `CommitReceiver` | the writers and the other readers of the format, `StoreState`, `store.tail` |
+| storage | `engine.store.shared` again, the mergers of `engine.index.format`, `DocIds`, `DocRuns`, the block cache, `StoreState`, `CommitReceiver` | the writers and the other readers of the format, `store.tail` |
 | recovery | `replication.recovery`, `InSyncTracker` | |
-| jobs | the scheduler, the workers, the second pass, the swap, `JobBatchResolver`, `SkipLedger` | `JobPlanner`, `JobStarter`, `MatchLists`, `ReindexConflictPolicy`, the rules of format version 3 |
+| jobs | the scheduler, the workers, the second pass, the swap, `JobBatchResolver`, `SkipLedger`, `ReindexConflictPolicy` | `JobPlanner`, `JobStarter`, `MatchLists`, the rules of format version 3 |
 | scripts | the parser and the compiler | |
 | master | failure detection, membership, acknowledgements, `LoadModel`, `MovePacer`, `Vacancies` | the rest of the allocator, `master.shard`, `master.metadata` |
-| others | `transport`, `S3BlobStore` | `Rpc`, `SearchPool`, `StateApplier`, most REST handlers, `bench`, the simulator |
+| others | `transport`, `S3BlobStore`, `Rpc`, `SearchPool`, `StateApplier`, and every change of the server's code from 29deba66 to 87bcc472 | most REST handlers, `bench`, the simulator |
+
+Three changed tests had a second reading and were accepted: the simulator's wait before its probes, the `field_value_factor` case of `CancellationTest`, and `PublicationScaleTest`.
+The last one still allows the master under 20 messages to a frozen node, but all senders together can now send under 180.
 
 ### Contracts of the libraries
 
@@ -179,6 +182,7 @@ The indices had 20,000 to 120,000 documents in 3 to 8 shards, with nested object
 |---|---|---|
 | 27,000 searches with aggregations, sorts, collapses and rescores | equal with the shared index, without it, and on release 0.3.0 | Only documented differences from 0.3.0: the edges of a box, the last digit of a sum, and `min_doc_count: 0`. |
 | 27,000 searches that also use the new features | equal with the shared index, without it, and on four data nodes with replicas, while nodes are killed every 45 s | The failed script above. Otherwise only the doc IDs in the texts of explanations differ, which is probably also what the third review's three unexamined differences were. |
+| 27,900 more of those on the server code of 87bcc472, with 13 kills in the cluster | the same, with explanations compared apart from their doc IDs and their order | No difference. |
 | 3.3 million pairs of a saved search and a listing | a percolation matches exactly if a search does | No difference, but the failed script above. |
 | 7,400 searches with scripts that fail on excluded documents | equal to the search with a guarded script, or a reported failure | No difference after the fix. |
 | writes and searches on a node that could open no file for 20 s | it recovers by itself, and has at least the acknowledged documents | It did. Its writes and searches got a 503 meanwhile. |
