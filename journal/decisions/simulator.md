@@ -107,3 +107,5 @@ faults to store a later WAL position.
 On e899f91d, a probe of the green cluster got a 429, because one shard had 11,700 of its 12,000 bytes in flight. My first guess was a leak, and my second a burst of delayed messages. It was neither.
 The network had repeated a write with `refresh=wait_for` many times. Each repetition held 300 bytes for each item while it waited for a refresh, and they were answered at 69 s, shortly before their timeout. The refusal is what the budget is for.
 The probes now begin once no write is in flight. A leak still fails that wait, and the check after the probes.
+
+Seeds 36,001 to at least 87,634 ran on e899f91d for the first time, and three failed: this one, and 59469 and 87634, in which a corrupt copy could not be replaced under an idle primary. Both of those pass with that fix alone.
