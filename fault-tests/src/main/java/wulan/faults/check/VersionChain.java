@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import wulan.faults.check.Violation.Rule;
 import wulan.faults.history.Call;
@@ -187,12 +188,14 @@ final class VersionChain {
   }
 
   private void checkRetryableItems(List<Write> writes) {
+    Map<Call, List<Write>> appliedWritesByRequest =
+        writes.stream()
+            .filter(write -> write.revision() != null)
+            .collect(Collectors.groupingBy(write -> write.call().withStatus(200, "")));
     for (Write retryable : writes.stream().filter(write -> write.call().isRetryable()).toList()) {
       Call request = retryable.call().withStatus(200, "");
-      for (Write later : writes) {
-        if (later.revision() != null
-            && later.writeId() > retryable.writeId()
-            && later.call().withStatus(200, "").equals(request)) {
+      for (Write later : appliedWritesByRequest.getOrDefault(request, List.of())) {
+        if (later.writeId() > retryable.writeId()) {
           violations.add(
               Violation.createViolation(
                   Rule.RETRY_UNDOES_WRITE,
