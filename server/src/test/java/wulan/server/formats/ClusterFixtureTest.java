@@ -64,7 +64,9 @@ class ClusterFixtureTest {
     "0.2.0, stopped",
     "0.2.0, killed",
     "0.3.0, stopped",
-    "0.3.0, killed"
+    "0.3.0, killed",
+    "0.4.0, stopped",
+    "0.4.0, killed"
   })
   void opensClusterOfRelease(String release, String ending) throws Exception {
     FixtureCluster.extractArchive(getArchivePath(release, ending), directory);

@@ -33,7 +33,7 @@ class SnapshotFixtureTest {
   }
 
   @ParameterizedTest(name = "release {0}")
-  @ValueSource(strings = {"0.2.0", "0.3.0"})
+  @ValueSource(strings = {"0.2.0", "0.3.0", "0.4.0"})
   void opensRepositoryOfRelease(String release) throws Exception {
     FixtureCluster.extractArchive(getArchivePath(release), directory);
     JsonNode expected = Json.parseJson(Files.readAllBytes(directory.resolve("expected.json")));
