@@ -29,7 +29,7 @@ Memory is counted when it is allocated and never released, which needs no reacha
 ## Speed
 
 Through HTTP on 1 million listings, a scoring script takes 0.91 and 1.04 times as long as the equal `field_value_factor`, on matches of two words and on all listings.
-[The timings](../../docs/measurements/feature-timings.md#scripts-suggesters-and-term-vectors) compare each use with OpenSearch.
+[The timings](../measurements/feature-timings-before-0.4.0.md#scripts-suggesters-and-term-vectors) compare each use with OpenSearch.
 
 | change | CPU time for 1 million documents, on an overloaded machine |
 |---|---|
