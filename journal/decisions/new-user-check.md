@@ -56,6 +56,8 @@ A model that wrote none of the code repeated the check on a machine with a load 
 | Their snapshots (0.1.0 has none), for 0.3.0 before and after the finalization | The same. |
 | The names of the metrics, settings, options and response fields of 0.3.0 | None is gone. |
 
+The first check and the killed clusters passed again on the final code, 87bcc472, whose server code also wrote the fixtures.
+
 The first run failed with 586 "lost writes", which was a false positive. It used the checker of 0.3.0, which derives an index's generation from `_primary_term / 10000`, and the terms are now
 milliseconds. The changelog says so now.
 
