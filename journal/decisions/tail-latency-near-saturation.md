@@ -76,3 +76,6 @@ After a load, the first build needs an estimated 60 s of one core for 50 copies,
 
 A bulk load did not get faster. Its cost is spread as in [the earlier profile](bulk-load.md): indexing 28%, flushes and commits 31% with Zstandard at 11, the collector 16% and the data loop 10%. Twice the speed still needs replicas that receive segments.
 The disk use is unchanged too: the shared index was 1.6 of a node's 5.7 GB, and is the price of its searches.
+
+With a block cache of 130 MB for 950 MB of files, the two runs in [the manual](../../docs/measurements/availability.md#a-small-block-cache) differed by a factor of three. The slower one had 160,000 page faults a second, because an eviction frees a whole section.
+An earlier overload run, with a capacity of 4,000, served 9,400 operations/s with a p99 of 1.2 to 2.2 s. A rolling restart at 3,000 operations/s had 410 refusals.
