@@ -136,6 +136,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 
 - [Availability and background work in earlier builds](measurements/availability-before-0.4.0-was-frozen.md)
 - [Figures that the manual no longer has](measurements/before-0.4.0-was-frozen.md)
+- [Further failover times of 0.4.0](measurements/failover-times-of-0.4.0.md)
 - [Feature timings of release 0.3.0, and of the first scripts and result pages](measurements/feature-timings-before-0.4.0.md)
 - [Every feature of 0.4.0 beside OpenSearch 3.5](measurements/features-of-0.4.0.md)
 - [The full node count before the last round of 0.4.0](measurements/full-count-before-the-last-round.md)
