@@ -29,6 +29,16 @@ Killing a process does not test fsync, and no run cut the power. [The first chec
 | e899f91d | 950 sequences of pages, 1,769 `knn` searches, 51,930 pairs of a listing and a saved search | 13 | equal to the models |
 | 0d47e01b | 12 scripted reindexes | 24 | exact counts and copies |
 | 0d47e01b | 1 million requests on 300 keep-alive connections, each with a token | short pauses | Each response had its request's token. |
+| bbc1474d | history under overload, 4,266,540 requests and bulk items, of which 1,038,442 writes got a 429 | 15 | no violation |
+
+The check was repeated on the release's product code, 87bcc472.
+
+| run | faults | result |
+|---|---|---|
+| history, 436,466 requests, with dynamic fields | 28, of 22 kinds | no violation |
+| 2,341 searches beside 0.3.0, and 840 beside a point in time | 7 | equal |
+| 125 sequences of pages, 234 `knn` searches, 1,860 pairs of a listing and a saved search | 7 | equal to the models |
+| the 81 requests of the sample listings, beside OpenSearch 3.5 | none | equal |
 
 ## Findings
 
@@ -42,20 +52,22 @@ No run lost a write or gave a wrong answer.
 | `opensearch-java` cannot parse the sections `indices` and `process` of `_nodes/stats`. | Documented. It requires about 20 figures that the node does not measure. |
 | `opensearch-java` cannot parse `include_defaults` of an index that sets `index.knn`, because the default of `index.knn` is then an object. | Left. Not compared with OpenSearch, whose package lacks the k-NN plugin. |
 | `beider_morse` took 2.5 s for 1,000 hyphenated words of 60 characters, in the write and again in the shard's next search. | Left. Other indices were not delayed. |
+| The history checker compared each retryable item with all writes of its key, and did not finish the overloaded history in 5 minutes. | Fixed. It groups the writes by request, and took under 100 s. |
 
 An earlier check saw one swapped pair of hits between result pages. The 950 sequences, 372 of them hybrid, had no swap, not even among scores that differ in the last digit. It remains unexplained.
 An exhausted probe budget needs hundreds of late peers, and was not tried on real processes.
 
 ## The scripts of earlier bugs
 
-All 263 cases of the external bug scripts ran, on e899f91d or d32c58a3, and 256 passed. Seven have a set-up that this release has made invalid. Each passed with the change in the last column.
+All 263 cases of the external bug scripts ran twice: first on e899f91d or d32c58a3, and then on e0a99cd3, whose server code is that of 87bcc472. In the second run, 255 passed unchanged.
+The other eight have a set-up that this release has made invalid. Each passed on that code with the change in the last column.
 
 | case | why it had no result | change |
 |---|---|---|
 | N18 | It reported missing documents, because it runs the documented `elasticdump` command for one of two slices. | Run both slices. |
 | N36 | It kills the second of three lease witnesses before the first has been replaced, so writes time out as documented. | Wait 3 s between the kills. Its trigger, an unacknowledged index creation, is then not certain to occur. |
-| N3, `retry_after_uncommitted_horizon`; K12, `island` | They stop or cut off two of three lease witnesses at once. | Use five data nodes. |
+| K12, `island` | It cuts off two of three lease witnesses at once, so its delete cannot be acknowledged. | Use five data nodes. |
+| N3, `retry_after_uncommitted_horizon` | It stops two of three lease witnesses. A relay also bypasses the link that it blocks, so the write usually commits before the failover. | Use five data nodes, and block the relays too. |
+| N47, `lost_keep_alive` | Its proxy stalls a connection after the first reply. Under load that can be an earlier, shorter reply, and the request itself is then stalled. | Wait 3 s before the stall is armed. It also passed in some runs without that. |
 | N49, twice | They require two copies with different scores, which live statistics exclude. | Remove that precondition. |
 | K3, `forget` | It restarts a sole master while one of its witnesses is down, so no master is elected. | Use three masters, and wait for health in place of `/_ready`. |
-
-N47's `lost_keep_alive` passed on e899f91d, and failed its set-up on d32c58a3 under load. Its proxy stalls the connection at the first reply, which can be that of a probe; this is from reading.
