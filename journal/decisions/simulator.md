@@ -109,3 +109,5 @@ The network had repeated a write with `refresh=wait_for` many times. Each repeti
 The probes now begin once no write is in flight. A leak still fails that wait, and the check after the probes.
 
 Seeds 36,001 to at least 87,634 ran on e899f91d for the first time, and three failed: this one, and 59469 and 87634, in which a corrupt copy could not be replaced under an idle primary. Both of those pass with that fix alone.
+
+Seeds 1 to 100,000 pass on bbc1474d, whose node and simulator code is that of release 0.4.0: 7.6 billion events in 2,007 s.

@@ -9,6 +9,9 @@ import java.util.Map;
 import org.apache.hc.core5.http.HttpHost;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opensearch.client.json.JsonData;
 import org.opensearch.client.json.jackson.JacksonJsonpMapper;
 import org.opensearch.client.opensearch.OpenSearchClient;
@@ -59,6 +62,27 @@ class JavaClientRankingTest {
       assertThat(client.indices().getMapping().get(INDEX).mappings().properties())
           .hasEntrySatisfying(
               "embedding", field -> assertThat(field.knnVector().dimension()).isEqualTo(2));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"node statistics", "default settings"})
+  @ExpectedToFail("The client requires further figures, and a boolean as the default of index.knn.")
+  void parsesTheResponse(String request, @TempDir Path directory) throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 1);
+        OpenSearchTransport transport =
+            ApacheHttpClient5TransportBuilder.builder(HttpHost.create(cluster.getUri(0)))
+                .setMapper(new JacksonJsonpMapper())
+                .build()) {
+      OpenSearchClient client = new OpenSearchClient(transport);
+      createIndex(client);
+
+      if (request.equals("node statistics")) {
+        assertThat(client.nodes().stats().nodes()).hasSize(1);
+      } else {
+        assertThat(client.indices().getSettings(get -> get.includeDefaults(true)).result())
+            .containsKey(INDEX);
+      }
     }
   }
 
