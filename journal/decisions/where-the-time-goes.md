@@ -47,3 +47,36 @@ Of 1,000 retransmissions a second at 30,000/s, all were spurious: the tunnel del
 5. **First traffic competes with one-time work:** compilers, the shared indexes and merges take 170 cores for the first 30 s.
 
 Four generators checked 16.6 million operations and read back 6.5 million listings, all right. The other two ran out of file descriptors, which made their connection pools mix up 33 responses, and never finished.
+
+## The released code (87bcc472)
+
+The method is the same, on other machines, with 72 million listings (3.6% of the real site) and twelve generators. The data was on a loop device that can lose unsynced writes, which is smaller and made an fsync slower.
+So the two tables are not a controlled comparison; [the alternating run](exact-covers.md#result) is. [Scale](../../docs/measurements/scale.md) has the fault rows. *Ready* means that clients followed `/_ready`.
+
+| phase | took | limit | 50%, 90%, last; or search and write latency | cores: JVMs, other, disk wait, stolen, idle; runnable | why the last were last |
+|---|---|---|---|---|---|
+| start and join | 57 s | 5 s | 42, 46, 57 | 335, 45, 0, 14, 6; 1,850. Compilers 94, collector threads 49, probably to touch the new heaps | Slower machines: the last two were those that were later marked as slow for longest. |
+| create 120 indices | 20 s, of which 16 s until the first copy existed | 2 s | all copies between 16 and 20 | 77, 6, 3, 34, 285; 122 | Waiting for others, as before. |
+| bulk load | about 120 s, 600,000 listings/s | 17 s: 55 cores of indexing and flushing for that time | 122, 122, 124 | 173, 40, 20, 52, 115; 341 | Waiting for others: each bulk waits for the slowest of 20 nodes. |
+| first traffic, 20,000/s | 70 s with 51,000 refusals | 16 s | compilers under 0.4 cores after 180, 180, 210, when the traffic paused | first 30 s: 291, 46, 3, 29, 31; 1,360. Compilers 109, shared indexes 34, merges 25 | Slower machines, with 2.8 cores stolen. |
+| 3,000/s | | p99 52 ms | 14 / 79, 16 / 101 | 36, 22, 5, 41, 304; 9 | Slower machines, with up to 4.2 cores stolen. |
+| 30,000/s, ready | | p99 126 ms | 31 / 207, 39 / 287 | 128, 64, 15, 48, 145; 178 | The same: without the 12 worst machines, the probes' p99s were 61 and 66 ms. |
+| the peak, with one replica | 2.9 ms an operation; 12% refused | 124 cores, against 315 | 1,630 / 10,224, 459 / 7,864 | 243, 72, 5, 39, 39; 1,440 | Saturation. It began 2 minutes after the first traffic instead of 4, and C2 still took 35 cores. |
+| **the peak with the advised replicas, 5 minutes** | 2.4 ms; 1.9% refused | 124 cores, against 282 | 177 / 8,323, 153 / 5,603 | 202, 80, 9, 37, 71; 720 | Two slow machines as coordinators. A ping of the worst took 139 ms, and 3 s at p90. |
+| the same, ready | 2.1% refused | | 176 / 1,139, 154 / 942 | 210, 70, 10, 30, 80; 750 | Saturation: the median machine had 5.8 cores busy. |
+| rebuild of a machine, 42,500/s | unfinished when it returned after 95 s | 63 s | copies: 67, 79, and 21 of 633 left | 152, 65, 15, 58, 109; 361 | Targets with over 3 cores stolen were the last to receive bytes, and one shard had no source. |
+| loss of a zone and the master, 42,500/s | slowest write 14 s | 3.5 s: the election, and 1.5 s without heartbeats | promotions 5.6; removals: half at 8, last at 10 | 127, 50, 8, 47, 171; 432 | Waiting for the new master, whose state thread took 2 s for 4,403 promotions and 4 s for 8,500 removals. |
+| restart after a power loss, 42,500/s | green after 110 s | 42 s, a start of empty nodes | launchers saw their nodes joined after 80, 93, 157 | at 60 to 90 s: 287, 49, 1, 36, 26; 2,020. Compilers 87 | Slower machines. All compiled beside a backlog of 30 s of requests. |
+
+A typical search at the peak took 168 ms: 37 in the client and HTTP, and 120 in its slowest node's round trip, of which that node measured 9 in its queue and 12 searching. The median round trip took 33 ms, and it asked 11.3 nodes.
+An fsync took 3.4 ms, a replica's confirmation 47 ms, and collections paused a node for 2.3% of the time.
+
+### What stands in the way
+
+- **The hosts.** Three pings have a p99 over 100 ms from 30,000/s on, so no change of the product could have held the bound there.
+- **The cost of a node request,** about 0.4 ms with a flat profile, times a fan-out of 10 on the busiest indices. Larger groups need more replicas, whose writes cost about as much as the searches save (computed).
+  The peak takes 2.3 times its limit. TCP needs at least 1.5 packets for each message, so 8 packets an operation cannot be reached at this fan-out.
+- **Admission does not see the wait in sockets and run queues.** That is 99 of the 120 ms above, so a saturated cluster becomes slow before it refuses.
+- **Compilation** takes about 50 CPU seconds for each node. Less inlining saves a third of C2's part, and costs 10% when warm.
+- **Slow marks cost redundancy.** They take a copy out of sync until its rebuild, and both of the small faults hit a shard that had no other active copy. I traced one: its copy had been removed 5 s before the fault.
+- **The zone's failover was slower than in the previous round,** 14 s against about 3.8 s. I did not find out whether the code or the machine caused that. The new master had 2.6 of its 4 cores busy and 0.6 stolen, and also answered my four health requests a second.
