@@ -73,7 +73,7 @@ An fsync took 3.4 ms, a replica's confirmation 47 ms, and collections paused a n
 
 ### What stands in the way
 
-- **The hosts.** Three pings have a p99 over 100 ms from 30,000/s on, so no change of the product could have held the bound there.
+- **The hosts.** Three pings have a p99 over 100 ms from 30,000/s on, and 52 ms on a nearly idle cluster. Our own load is part of that delay, but choosing copies cannot avoid it for a write.
 - **The cost of a node request,** about 0.4 ms with a flat profile, times a fan-out of 10 on the busiest indices. Larger groups need more replicas, whose writes cost about as much as the searches save (computed).
   The peak takes 2.3 times its limit. TCP needs at least 1.5 packets for each message, so 8 packets an operation cannot be reached at this fan-out.
 - **Admission does not see the wait in sockets and run queues.** That is 99 of the 120 ms above, so a saturated cluster becomes slow before it refuses.
