@@ -9,8 +9,6 @@ import java.util.Map;
 import org.apache.hc.core5.http.HttpHost;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opensearch.client.json.JsonData;
 import org.opensearch.client.json.jackson.JacksonJsonpMapper;
@@ -65,25 +63,32 @@ class JavaClientRankingTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"node statistics", "default settings"})
-  @ExpectedToFail("The client requires further figures, and a boolean as the default of index.knn.")
-  void parsesTheResponse(String request, @TempDir Path directory) throws IOException {
+  @Test
+  @ExpectedToFail("The client requires figures that a node does not measure.")
+  void parsesTheNodeStatistics(@TempDir Path directory) throws IOException {
     try (TestCluster cluster = new TestCluster(directory, 1);
-        OpenSearchTransport transport =
-            ApacheHttpClient5TransportBuilder.builder(HttpHost.create(cluster.getUri(0)))
-                .setMapper(new JacksonJsonpMapper())
-                .build()) {
+        OpenSearchTransport transport = createTransport(cluster)) {
+      assertThat(new OpenSearchClient(transport).nodes().stats().nodes()).hasSize(1);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("The client requires a boolean as the default of index.knn.")
+  void parsesTheDefaultSettingsOfAnIndexWithVectors(@TempDir Path directory) throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 1);
+        OpenSearchTransport transport = createTransport(cluster)) {
       OpenSearchClient client = new OpenSearchClient(transport);
       createIndex(client);
 
-      if (request.equals("node statistics")) {
-        assertThat(client.nodes().stats().nodes()).hasSize(1);
-      } else {
-        assertThat(client.indices().getSettings(get -> get.includeDefaults(true)).result())
-            .containsKey(INDEX);
-      }
+      assertThat(client.indices().getSettings(get -> get.includeDefaults(true)).result())
+          .containsKey(INDEX);
     }
+  }
+
+  private static OpenSearchTransport createTransport(TestCluster cluster) {
+    return ApacheHttpClient5TransportBuilder.builder(HttpHost.create(cluster.getUri(0)))
+        .setMapper(new JacksonJsonpMapper())
+        .build();
   }
 
   private static void createIndex(OpenSearchClient client) throws IOException {
