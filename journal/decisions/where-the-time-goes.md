@@ -80,3 +80,4 @@ An fsync took 3.4 ms, a replica's confirmation 47 ms, and collections paused a n
 - **Compilation** takes about 50 CPU seconds for each node. Less inlining saves a third of C2's part, and costs 10% when warm.
 - **Slow marks cost redundancy.** They take a copy out of sync until its rebuild, and both of the small faults hit a shard that had no other active copy. I traced one: its copy had been removed 5 s before the fault.
 - **The zone's failover was slower than in the previous round,** 14 s against about 3.8 s. I did not find out whether the code or the machine caused that. The new master had 2.6 of its 4 cores busy and 0.6 stolen, and also answered my four health requests a second.
+  `bin/simulate scale` shows no difference between the two commits: the same fault takes 1.80 and 1.75 virtual seconds, and 1.01 and 0.93 s of the masters' CPU time. That scenario has no slow hosts, whose rules did change.
