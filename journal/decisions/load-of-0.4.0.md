@@ -72,3 +72,21 @@ Of the 734 logged searches over 60 ms, 58% overlapped a pause by over 20 ms. The
 [Performance](../../docs/measurements/performance.md#other-profiles) has the rounds, which ran on 4bc6fd17 with a faster final check in the generator. Sharing one machine with OpenSearch left 4 cores for each cluster, and `site` had 40 shards.
 The host withheld 0.06, 1.2 and 0.9 cores in the three rounds, and the last two had only 5 to 9 steps for each profile, so the first round is the most reliable.
 `market` and `wide` gained nothing. Their searches repeat, their shards are small and each write is its own request, so the kernel is probably a small part of their cost. They were not profiled.
+
+## The released code (87bcc472)
+
+[Performance](../../docs/measurements/performance.md) has the three rounds beside af1abdec: 6,559, none and 5,752 operations/s, against 2,804, 2,643 and 2,651. The limit above is 47,000.
+The bulk loads took 412 and 390 s here and 258 and 253 s on the first machine, with 4 to 9% more CPU time. So they waited for longer, and I did not measure for what.
+
+| round | rate | search p50 / p90 / p99, ms | write | cores: all; `client` and `search`; `data`, `refresh` and `sync` | searches and writes over 100 ms | pauses: a second; median and longest, ms |
+|---|---|---|---|---|---|---|
+| 1 | 6,559 | 3.9 / 11 / 36 | 13 / 26 / 56 | 5.3; 3.1; 1.2 | 154, 500 | 2.4; 24, 52 |
+| 2 | 5,992 to 6,782, with 45 refusals | 4.4 / 13 / 58 | 13 / 30 / 60 | 5.4; 3.3; 1.2 | 2,448, 1,150 | 2.6; 24, 55 |
+| 3 | 5,752 | 2.9 / 7.4 / 29 | 11 / 19 / 46 | 4.6; 2.8; 1.0 | 10, 350 | 1.7; 24, 82 |
+
+**What stands in the way.** At 0.73 to 0.80 ms an operation, 8 saturated cores would serve 10,000 to 11,000 operations/s. Rare bursts keep the rate that holds at about 60% of that.
+In round 2, `shared-build` took 1.6 cores for one second, the `search` threads took 3.1 in the next, and admission refused 45 operations. Over 99% of the slow requests of each round fell in 15 seconds.
+The bursts are much rarer than in b895d285: round 1 had a sixth of its slow searches at an 11% higher rate.
+
+**What failed in the method.** Each round restarted the nodes and had 9 minutes of load, so one refusal after the fourth minute or so ended its chance. After round 2 the script chose a safe rate for round 3, whose later steps all passed, up to 7,540.
+0.3.0 was likewise lowered by refusals at the end of each warm-up, and had held 3,177 in the first measurement. The ratio of the CPU times, 2.2 to 2.5, does not depend on those choices. One process life of 30 minutes would give tighter rates.
