@@ -5,7 +5,7 @@
   <parent>
     <groupId>wulan</groupId>
     <artifactId>wulan-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>wulan-consensus</artifactId>
   <description>Raft</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>wulan</groupId>
     <artifactId>wulan-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <!-- These clients bring the OpenSearch server's jar, so they stay out of the product's build. -->

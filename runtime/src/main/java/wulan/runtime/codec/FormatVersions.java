@@ -23,7 +23,7 @@ public final class FormatVersions {
 
   /** Returns the highest version that this build reads and writes. */
   public static int getLatest() {
-    return 4;
+    return 5;
   }
 
   /** Returns {@code version} if this build can read it. {@code subject} names the data. */
