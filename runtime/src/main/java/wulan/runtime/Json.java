@@ -1,7 +1,5 @@
 package wulan.runtime;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -102,7 +100,7 @@ public final class Json {
   }
 
   public static JsonNode parseJson(String text) {
-    return parseJson(text.getBytes(UTF_8));
+    return parseJson(LosslessUtf8.encodeJson(text));
   }
 
   public static byte[] toBytes(Object value) {

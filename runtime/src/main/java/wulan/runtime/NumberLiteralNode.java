@@ -1,15 +1,18 @@
 package wulan.runtime;
 
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.node.DoubleNode;
+import com.fasterxml.jackson.databind.node.IntNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.NumericNode;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A floating-point number of a request, with the text that the client sent. It is compared and
- * serialized as a double.
+ * A floating-point number of a request, with the text that the client sent. It is compared as a
+ * double, and only {@link ExactJson} writes that text.
  */
 public final class NumberLiteralNode extends DoubleNode {
   private static final long serialVersionUID = 1;
@@ -38,8 +41,29 @@ public final class NumberLiteralNode extends DoubleNode {
     }
 
     @Override
+    public NumericNode numberNode(int value) {
+      try {
+        return value == 0 && parser != null && NegativeZero.LITERAL.equals(parser.getText())
+            ? new NegativeZero()
+            : super.numberNode(value);
+      } catch (IOException exception) {
+        throw Json.toParseFailure(exception);
+      }
+    }
+
+    @Override
     public void close() {
       parser = null;
+    }
+  }
+
+  /** The one integer whose value does not determine its text. */
+  static final class NegativeZero extends IntNode {
+    static final String LITERAL = "-0";
+    private static final long serialVersionUID = 1;
+
+    private NegativeZero() {
+      super(0);
     }
   }
 
@@ -48,6 +72,14 @@ public final class NumberLiteralNode extends DoubleNode {
   private NumberLiteralNode(double value, String literal) {
     super(value);
     this.literal = literal;
+  }
+
+  /** Reads the current or next value of {@code parser}, with the literals of its numbers. */
+  public static @Nullable JsonNode readTree(ObjectReader reader, JsonParser parser)
+      throws IOException {
+    try (Factory factory = new Factory(parser)) {
+      return reader.with(factory).readTree(parser);
+    }
   }
 
   public String getLiteral() {

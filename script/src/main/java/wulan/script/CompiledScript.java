@@ -67,7 +67,7 @@ public final class CompiledScript {
       ScriptContext context,
       @Nullable JsonNode paramsJson,
       Function<String, FieldValues.Kind> fieldKinds) {
-    Map<String, @Nullable Object> params = JsonValues.convertParams(paramsJson, true);
+    Map<String, @Nullable Object> params = JsonValues.convertParams(paramsJson);
     Bindings bindings =
         new Bindings() {
           @Override

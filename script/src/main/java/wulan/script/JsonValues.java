@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.ExactJson;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
 import wulan.runtime.memory.TaskMemory;
@@ -37,6 +38,15 @@ import wulan.script.library.Values;
  * with its original digits, so a script rounds no number that it does not compute.
  */
 public final class JsonValues {
+  /**
+   * What a parsed object is used for. Only the objects of a source keep the order of their keys.
+   */
+  private enum Role {
+    SOURCE,
+    MUTABLE_PARAMS,
+    CONSTANT_PARAMS
+  }
+
   /** The estimated heap of one parsed value, with its entry in its container. */
   private static final int BYTES_PER_VALUE = 96;
 
@@ -53,34 +63,26 @@ public final class JsonValues {
           .toFormatter(Locale.ROOT);
 
   private final IdentityHashMap<Object, String> numberLiterals = new IdentityHashMap<>(4);
-  private final boolean isReadOnly;
-  private final boolean keepsOrder;
   private int valueCount;
 
   /** The bytes that {@link #writeJson} can write without counting them as the run's memory. */
   private long sourceBytes;
 
-  /**
-   * Creates an instance for sources, whose objects are mutable and keep the order of their keys.
-   */
-  public JsonValues() {
-    this(false, true);
-  }
-
-  private JsonValues(boolean isReadOnly, boolean keepsOrder) {
-    this.isReadOnly = isReadOnly;
-    this.keepsOrder = keepsOrder;
-  }
-
-  /** Returns the params as maps with the iteration order that they have in OpenSearch. */
-  public static Map<String, @Nullable Object> convertParams(
-      @Nullable JsonNode json, boolean isReadOnly) {
+  /** Returns read-only params, as maps with the iteration order that they have in OpenSearch. */
+  static Map<String, @Nullable Object> convertParams(@Nullable JsonNode json) {
     try (JsonParser parser = (json == null ? Json.createObject() : json).traverse()) {
       parser.nextToken();
-      return new JsonValues(isReadOnly, false).readObject(parser);
+      return new JsonValues().readObject(parser, Role.CONSTANT_PARAMS);
     } catch (IOException exception) {
       throw Json.toParseFailure(exception);
     }
+  }
+
+  /** Returns mutable params, whose numbers this instance writes with their original digits. */
+  public Map<String, @Nullable Object> copyParams(@Nullable JsonNode json) {
+    return json == null
+        ? new HashMap<>()
+        : parseObject(ExactJson.encodeTree(json), Role.MUTABLE_PARAMS);
   }
 
   /** Returns whether {@code list} is an array of read-only params, which never changes. */
@@ -91,44 +93,50 @@ public final class JsonValues {
   /** Parses a JSON object, whose heap counts in the current task. Anything else is a 400. */
   public Map<String, @Nullable Object> parseSource(byte[] json) {
     sourceBytes += 2L * json.length;
+    return parseObject(json, Role.SOURCE);
+  }
+
+  private Map<String, @Nullable Object> parseObject(byte[] json, Role role) {
     TaskMemory.reserveBytes(json.length);
     try (JsonParser parser = Json.MAPPER.createParser(json)) {
       if (parser.nextToken() != JsonToken.START_OBJECT) {
         throw WulanException.createIllegalArgument("a source must be a JSON object");
       }
-      return readObject(parser);
+      return readObject(parser, role);
     } catch (IOException exception) {
       throw Json.toParseFailure(exception);
     }
   }
 
-  private Map<String, @Nullable Object> readObject(JsonParser parser) throws IOException {
-    Map<String, @Nullable Object> entries = keepsOrder ? new LinkedHashMap<>() : new HashMap<>();
+  private Map<String, @Nullable Object> readObject(JsonParser parser, Role role)
+      throws IOException {
+    Map<String, @Nullable Object> entries =
+        role == Role.SOURCE ? new LinkedHashMap<>() : new HashMap<>();
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       parser.nextToken();
-      entries.put(name, readValue(parser));
+      entries.put(name, readValue(parser, role));
     }
-    return isReadOnly ? new ReadOnlyMap(entries) : entries;
+    return role == Role.CONSTANT_PARAMS ? new ReadOnlyMap(entries) : entries;
   }
 
-  private @Nullable Object readValue(JsonParser parser) throws IOException {
+  private @Nullable Object readValue(JsonParser parser, Role role) throws IOException {
     if (++valueCount % VALUES_PER_RESERVATION == 0) {
       TaskMemory.reserveBytes((long) VALUES_PER_RESERVATION * BYTES_PER_VALUE);
     }
     return switch (parser.currentToken()) {
-      case START_OBJECT -> readObject(parser);
+      case START_OBJECT -> readObject(parser, role);
       case START_ARRAY -> {
         List<@Nullable Object> elements = new ArrayList<>();
         while (parser.nextToken() != JsonToken.END_ARRAY) {
-          elements.add(readValue(parser));
+          elements.add(readValue(parser, role));
         }
-        yield isReadOnly ? Collections.unmodifiableList(elements) : elements;
+        yield role == Role.CONSTANT_PARAMS ? Collections.unmodifiableList(elements) : elements;
       }
       case VALUE_STRING -> parser.getText();
-      case VALUE_NUMBER_INT -> parser.getNumberValue();
+      case VALUE_NUMBER_INT -> readInteger(parser);
       case VALUE_NUMBER_FLOAT -> {
         Object number = parser.getDoubleValue();
-        if (keepsOrder) {
+        if (role != Role.CONSTANT_PARAMS) {
           numberLiterals.put(number, parser.getText());
         }
         yield number;
@@ -137,6 +145,17 @@ public final class JsonValues {
       case VALUE_FALSE -> false;
       default -> null;
     };
+  }
+
+  // Literals are found by identity, so -0 needs another instance than the cached 0.
+  @SuppressWarnings({"deprecation", "removal", "BoxedPrimitiveConstructor"})
+  private Number readInteger(JsonParser parser) throws IOException {
+    Number number = parser.getNumberValue();
+    if (number.equals(0) && parser.getTextLength() > 1) {
+      number = new Integer(0);
+      numberLiterals.put(number, parser.getText());
+    }
+    return number;
   }
 
   /** Returns {@code value} as JSON, within the limits of the current run of {@code execution}. */
@@ -165,7 +184,7 @@ public final class JsonValues {
       case null -> generator.writeNull();
       case String text -> generator.writeString(text);
       case Boolean bool -> generator.writeBoolean(bool);
-      case Double _ when numberLiterals.containsKey(value) ->
+      case Number _ when numberLiterals.containsKey(value) ->
           generator.writeNumber(numberLiterals.get(value));
       case Double number -> generator.writeNumber(number);
       case Float number -> generator.writeNumber(number);

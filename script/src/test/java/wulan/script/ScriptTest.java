@@ -75,6 +75,11 @@ class ScriptTest {
         Arguments.of("def m = [:]; for (int i = 0; ; i++) { m[i] = i }", MEMORY),
         Arguments.of("def b = new StringBuilder('ab'); while (true) { b.append(b) }", MEMORY),
         Arguments.of("new long[2000000000]", MEMORY),
+        Arguments.of(
+            "ctx.tags = ['a']; ctx.tags += 'b'", "cannot replace a [List] with a [String]"),
+        Arguments.of("def m = ['a': 1]; m += 'b'", "cannot replace a [Map] with a [String]"),
+        Arguments.of("'a'.concat(ctx.missing)", "expected [String], but found [null]"),
+        Arguments.of("Long.toString(ctx.missing)", "expected [long], but found [null]"),
         Arguments.of("int f() { f() } f()", DEPTH),
         Arguments.of("def l = []; l.add(l); l.toString()", DEPTH),
         Arguments.of("def m = [:]; m.self = m; m", DEPTH),
@@ -196,5 +201,32 @@ class ScriptTest {
     return CompiledScript.compileScript(
             source, ScriptContext.SCORE, Json.parseJson(params), _ -> FieldValues.Kind.OTHER)
         .createRunner(null, 0, () -> {});
+  }
+
+  @Test
+  void keepsTheDigitsOfParams() {
+    String numbers = "[12345678901234567.89,19.90,9007199254740993.0,1e400,-0,0]";
+    byte[] params = ("{\"a\":" + numbers + "}").getBytes(UTF_8);
+    JsonValues converter = new JsonValues();
+    ScriptRunner runner =
+        CompiledScript.compileScript("params.a", ScriptContext.UPDATE)
+            .createRunner(null, 0, () -> {});
+    runner.getVariables().params =
+        converter.copyParams(Json.parseRequest(params, 0, params.length));
+
+    assertThat(new String(runner.computeValue(converter::writeJson), UTF_8)).isEqualTo(numbers);
+  }
+
+  @Test
+  void writesUnpairedSurrogates() {
+    for (String text :
+        List.of(
+            "a\ud83d",
+            "\ud83db",
+            "\ude00\ud83d",
+            "\ud83d\ud83d\ude00",
+            "\ud83d\ude00".repeat(9000) + "\ud83dx")) {
+      assertThat(Json.parseJson(runScript("'" + text + "'")).textValue()).isEqualTo(text);
+    }
   }
 }

@@ -3,7 +3,7 @@ package wulan.api.search;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import wulan.runtime.Json;
+import wulan.runtime.ExactJson;
 import wulan.runtime.codec.BinaryReader;
 import wulan.runtime.codec.BinaryWriter;
 import wulan.runtime.codec.Codec;
@@ -81,7 +81,7 @@ final class HitCodec implements Codec<Hit> {
       writer.writeBytes(content.source());
     }
     if (content.extras() != null) {
-      writer.writeBytes(Json.toBytes(content.extras()));
+      writer.writeBytes(ExactJson.encodeTree(content.extras()));
     }
   }
 
@@ -94,7 +94,7 @@ final class HitCodec implements Codec<Hit> {
         reader.readLong(),
         reader.readLong(),
         (flags & HAS_SOURCE) == 0 ? null : reader.readBytes(),
-        (flags & HAS_EXTRAS) == 0 ? null : Json.parseJson(reader.readBytes()));
+        (flags & HAS_EXTRAS) == 0 ? null : ExactJson.parseTree(reader.readBytes()));
   }
 
   private static void writeSortValue(BinaryWriter writer, @Nullable Object value) {

@@ -1,7 +1,5 @@
 package wulan.dsl.suggest;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.regex.Matcher;
@@ -10,6 +8,7 @@ import wulan.api.suggest.Suggester.Collation;
 import wulan.dsl.json.JsonOptions;
 import wulan.dsl.query.QueryParser;
 import wulan.runtime.Json;
+import wulan.runtime.LosslessUtf8;
 
 /**
  * Parses the {@code collate} of a phrase suggester, whose template has only Mustache's variables.
@@ -47,7 +46,7 @@ final class CollationParser {
             "[query] can have at most " + MAX_QUERY_LENGTH + " characters with its params");
       }
     }
-    byte[] json = tag.appendTail(text).toString().getBytes(UTF_8);
+    byte[] json = LosslessUtf8.encodeJson(tag.appendTail(text).toString());
     Collation collation =
         new Collation(
             QueryParser.parseQuery(Json.parseRequest(json, 0, json.length)),

@@ -168,7 +168,7 @@ final class UpdateScriptRunner {
     ctx.put("op", input.version == null ? "create" : "index");
     runner.getVariables().ctx = ctx;
     // Each run gets its own params, because it can change them or add them to the source.
-    runner.getVariables().params = JsonValues.convertParams(script.params(), false);
+    runner.getVariables().params = converter.copyParams(script.params());
     return runner.computeValue(
         (execution, _) -> {
           checkMetadata(metadata, ctx);

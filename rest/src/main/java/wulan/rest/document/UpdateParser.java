@@ -1,9 +1,10 @@
 package wulan.rest.document;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
 import java.io.IOException;
 import java.util.Arrays;
@@ -13,6 +14,7 @@ import wulan.api.script.Script;
 import wulan.api.write.WriteItem;
 import wulan.dsl.script.ScriptParser;
 import wulan.runtime.Json;
+import wulan.runtime.NumberLiteralNode;
 import wulan.runtime.WulanException;
 
 /** Parses the body of an update. {@code doc} and {@code upsert} are kept as they were written. */
@@ -59,7 +61,9 @@ final class UpdateParser {
           case "_source" -> spec.sourceFilter = readSourceFilter(parser);
           case "if_seq_no", "if_primary_term" -> spec.setParameter(name, parser.getText());
           case "script" ->
-              script = ScriptParser.parseScript(VALUE_READER.<JsonNode>readTree(parser));
+              script =
+                  ScriptParser.parseScript(
+                      requireNonNull(NumberLiteralNode.readTree(VALUE_READER, parser)));
           case "scripted_upsert" -> scriptedUpsert = readBoolean(parser, name);
           default -> throw createError(parser, "unknown field [" + name + "]" + suggestName(name));
         }

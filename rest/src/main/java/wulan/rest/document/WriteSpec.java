@@ -13,6 +13,7 @@ import wulan.api.write.WriteItem;
 import wulan.api.write.WriteItem.Condition;
 import wulan.rest.http.RestRequest;
 import wulan.runtime.Limit;
+import wulan.runtime.LosslessUtf8;
 import wulan.runtime.WulanException;
 
 /**
@@ -165,7 +166,7 @@ public final class WriteSpec {
    * replace that, so the value would be routed as one string and stored as another.
    */
   static String checkEncodable(String name, String value) {
-    if (!new String(value.getBytes(UTF_8), UTF_8).equals(value)) {
+    if (LosslessUtf8.findUnpairedSurrogate(value, 0) >= 0) {
       throw WulanException.createIllegalArgument(name + " must not contain an unpaired surrogate");
     }
     return value;

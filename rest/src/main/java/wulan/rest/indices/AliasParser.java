@@ -33,7 +33,8 @@ final class AliasParser {
         fields,
         "alias [" + name + "]",
         Stream.concat(DEFINITION_KEYS.stream(), otherKeys.stream()).toList());
-    // Serialization drops the literals of numbers, and every node must compile the same filter.
+    // Responses and nodes of format version 4 drop the literals of numbers, and every node must
+    // compile the filter that the alias shows.
     JsonNode filter =
         Json.parseJson(Json.toBytes(JsonFields.requireObject(fields.path("filter"), "filter")));
     if (!filter.isEmpty()) {

@@ -1,10 +1,9 @@
 package wulan.runtime.codec;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.LosslessUtf8;
 
 /** Reads what {@link BinaryWriter} wrote. Lengths and nesting are checked before allocation. */
 public final class BinaryReader {
@@ -121,7 +120,7 @@ public final class BinaryReader {
   public String readString() {
     int length = readLength();
     offset += length;
-    return new String(bytes, offset - length, length, UTF_8);
+    return LosslessUtf8.decodeString(bytes, offset - length, length);
   }
 
   /** Returns the array index of the first of the {@code length} skipped bytes. */

@@ -1,13 +1,12 @@
 package wulan.runtime.codec;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.LosslessUtf8;
 
 /** A growable byte buffer with the primitive encodings of {@link BinaryReader}. Not thread-safe. */
 public final class BinaryWriter {
@@ -118,7 +117,7 @@ public final class BinaryWriter {
   }
 
   public void writeString(String value) {
-    writeBytes(value.getBytes(UTF_8));
+    writeBytes(LosslessUtf8.encodeString(value));
   }
 
   public int getSize() {

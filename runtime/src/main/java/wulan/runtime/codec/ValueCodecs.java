@@ -13,7 +13,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import wulan.runtime.Json;
+import wulan.runtime.ExactJson;
 
 /** Codecs of scalars, arrays and collections. */
 final class ValueCodecs {
@@ -119,8 +119,8 @@ final class ValueCodecs {
   static @Nullable Codec<?> findBuiltIn(Class<?> type) {
     if (JsonNode.class.isAssignableFrom(type)) {
       return Codec.<JsonNode>createCodec(
-          (writer, node) -> writer.writeBytes(Json.toBytes(node)),
-          reader -> Json.parseJson(reader.readBytes()));
+          (writer, node) -> writer.writeBytes(ExactJson.encodeTree(node)),
+          reader -> ExactJson.parseTree(reader.readBytes()));
     }
     return BUILT_INS.get(MethodType.methodType(type).wrap().returnType());
   }

@@ -100,12 +100,18 @@ public final class Conversions {
     return type == boolean.class ? toBoolean(value) : castNumber(toNumber(value, type), type);
   }
 
-  /** A compound assignment to a variable of type {@code def} keeps its numeric type. */
+  /** A compound assignment to a variable of type {@code def} keeps its type, unless it was null. */
   public static @Nullable Object castLike(@Nullable Object value, @Nullable Object previous) {
+    if (previous == null || (value != null && value.getClass() == previous.getClass())) {
+      return value;
+    }
     Class<?> type = getUnboxedType(previous);
-    return !type.isPrimitive() || type == getUnboxedType(value)
-        ? value
-        : castNumber(castToNumber(value), type);
+    if (!type.isPrimitive()) {
+      throw new ClassCastException(
+          "a compound assignment cannot replace a [%s] with a [%s]"
+              .formatted(describeType(previous), describeType(value)));
+    }
+    return castNumber(castToNumber(value), type);
   }
 
   private static Object castNumber(Number number, Class<?> type) {

@@ -71,13 +71,22 @@ public final class StaticMethods {
     return Boolean.parseBoolean(text);
   }
 
-  @ScriptName({
-    "String.valueOf",
-    "Integer.toString",
-    "Long.toString",
-    "Double.toString",
-    "Objects.toString"
-  })
+  @ScriptName("Integer.toString")
+  public static String formatInt(Execution execution, int value) {
+    return Values.formatValue(execution, value);
+  }
+
+  @ScriptName("Long.toString")
+  public static String formatLong(Execution execution, long value) {
+    return Values.formatValue(execution, value);
+  }
+
+  @ScriptName("Double.toString")
+  public static String formatDouble(Execution execution, double value) {
+    return Values.formatValue(execution, value);
+  }
+
+  @ScriptName({"String.valueOf", "Objects.toString"})
   public static String formatValue(Execution execution, @Nullable Object value) {
     return Values.formatValue(execution, value);
   }

@@ -105,7 +105,8 @@ public final class StringMethods {
   }
 
   public static String concat(Execution execution, String target, String suffix) {
-    return (String) Operators.addValues(execution, target, suffix);
+    return (String)
+        Operators.addValues(execution, target, Conversions.requireType(suffix, String.class));
   }
 
   public static String replace(

@@ -19,10 +19,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import wulan.engineapi.store.StoreFile;
+import wulan.runtime.ExactJson;
 import wulan.runtime.Json;
 import wulan.runtime.Unit;
 import wulan.runtime.codec.Declarations;
@@ -36,22 +38,36 @@ final class RecordSamples {
   private final Deque<Class<?>> enclosingRecords = new ArrayDeque<>();
   private int nextNumber = 1;
 
+  /** Returns the value of a string, JSON or number type, or null for the fixed sample. */
+  private final Function<Class<?>, @Nullable Object> scalarGenerator;
+
+  RecordSamples(Function<Class<?>, @Nullable Object> scalarGenerator) {
+    this.scalarGenerator = scalarGenerator;
+  }
+
+  /** Returns one value of {@code type} for each of its variants. */
+  List<Object> createValues(Class<?> type) {
+    return IntStream.range(0, type.isEnum() || type.isSealed() ? listVariants(type).length : 1)
+        .mapToObj(_ -> createValue(type))
+        .toList();
+  }
+
   /** Returns lines of the name, the bytes and the content of samples, one for each variant. */
   @SuppressWarnings("unchecked")
   static List<String> createSampleLines(String name, Class<?> type, int version) {
-    RecordSamples samples = new RecordSamples();
-    return IntStream.range(0, type.isEnum() || type.isSealed() ? listVariants(type).length : 1)
-        .mapToObj(_ -> samples.createValue(type))
-        .map(
-            value ->
-                name
-                    + " "
-                    + HexFormat.of()
-                        .formatHex(
-                            RecordCodec.getCodec((Class<Object>) type).encodeValue(value, version))
-                    + " "
-                    + describeValue(value, _ -> true))
-        .toList();
+    return new RecordSamples(_ -> null)
+        .createValues(type).stream()
+            .map(
+                value ->
+                    name
+                        + " "
+                        + HexFormat.of()
+                            .formatHex(
+                                RecordCodec.getCodec((Class<Object>) type)
+                                    .encodeValue(value, version))
+                        + " "
+                        + describeValue(value, _ -> true))
+            .toList();
   }
 
   /** Prints {@code value} with only the components that {@code isIncluded} accepts. */
@@ -63,6 +79,10 @@ final class RecordSamples {
       case long[] numbers -> Arrays.toString(numbers);
       case float[] numbers -> Arrays.toString(numbers);
       case double[] numbers -> Arrays.toString(numbers);
+      case JsonNode tree when tree.isContainerNode() && hasLiteral(tree) ->
+          describeValue(
+              tree.isObject() ? tree.properties() : tree.valueStream().toList(), isIncluded);
+      case JsonNode number when hasLiteral(number) -> ExactJson.findLiteral(number);
       case EncodedMessage message ->
           describeValue(message.decodeMessage(Message.class), isIncluded);
       case Collection<?> elements ->
@@ -81,6 +101,11 @@ final class RecordSamples {
               .collect(joining(",", "(", ")"));
       default -> value.toString();
     };
+  }
+
+  private static boolean hasLiteral(JsonNode tree) {
+    return ExactJson.findLiteral(tree) != null
+        || tree.valueStream().anyMatch(RecordSamples::hasLiteral);
   }
 
   private static Object[] listVariants(Class<?> type) {
@@ -114,7 +139,10 @@ final class RecordSamples {
     }
     Class<?> type = (Class<?>) genericType;
     int number = nextNumber++;
-    if (type == StoreFile.class) {
+    Object generated = scalarGenerator.apply(type);
+    if (generated != null) {
+      return generated;
+    } else if (type == StoreFile.class) {
       return new StoreFile("é" + number, StoreFile.BLOCK_BYTES + 1L, new int[] {number, -1});
     } else if (type.isRecord()) {
       return createRecord(type);

@@ -7,7 +7,7 @@ import java.lang.ref.WeakReference;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.commons.codec.digest.DigestUtils;
-import wulan.runtime.Json;
+import wulan.runtime.ExactJson;
 
 /**
  * Gives equal large JSON values of the metadata one tree in a process, for as long as anything
@@ -37,7 +37,7 @@ final class JsonInterner {
 
   static JsonNode parseJson(byte[] bytes) {
     if (bytes.length < MIN_SHARED_BYTES) {
-      return Json.parseJson(bytes);
+      return ExactJson.parseTree(bytes);
     }
     for (Reference<?> collected; (collected = COLLECTED.poll()) != null; ) {
       TREES.remove(((TreeReference) collected).digest, collected);
@@ -46,7 +46,7 @@ final class JsonInterner {
     TreeReference reference = TREES.get(digest);
     JsonNode tree = reference == null ? null : reference.get();
     if (tree == null) {
-      tree = Json.parseJson(bytes);
+      tree = ExactJson.parseTree(bytes);
       TREES.put(digest, new TreeReference(digest, tree));
     }
     return tree;

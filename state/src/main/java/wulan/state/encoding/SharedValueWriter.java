@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Map;
-import wulan.runtime.Json;
+import wulan.runtime.ExactJson;
 import wulan.runtime.codec.BinaryWriter;
 import wulan.runtime.codec.Codec;
 import wulan.runtime.codec.Feature;
@@ -52,7 +52,7 @@ final class SharedValueWriter implements SharedValues.Writer {
   }
 
   private void writeJson(BinaryWriter writer, JsonNode tree) {
-    byte[] bytes = Json.toBytes(tree);
+    byte[] bytes = ExactJson.encodeTree(tree);
     if (bytes.length < JsonInterner.MIN_SHARED_BYTES) {
       writer.writeLong(UNSHARED);
       writer.writeBytes(bytes);
