@@ -27,7 +27,14 @@ final class ChainAnalyzer extends Analyzer {
 
   /** The types whose output would change if their input had placeholders for removed tokens. */
   private static final Set<String> SEQUENCE_TYPES =
-      Set.of("shingle", "unique", "fingerprint", "limit");
+      Set.of(
+          "shingle",
+          "unique",
+          "fingerprint",
+          "limit",
+          "word_delimiter",
+          "flatten_graph",
+          "common_grams");
 
   private final List<Stage<Reader>> charFilters;
   private final String tokenizerName;
@@ -35,6 +42,7 @@ final class ChainAnalyzer extends Analyzer {
   private final List<Stage<TokenStream>> tokenFilters;
   private final boolean replacesFinalSurrogate;
   private final Map<Boolean, Analyzer> markingAnalyzers = new ConcurrentHashMap<>();
+  private final Map<List<Stage<TokenStream>>, ChainAnalyzer> subchains = new ConcurrentHashMap<>();
 
   ChainAnalyzer(
       List<Stage<Reader>> charFilters,
@@ -83,6 +91,26 @@ final class ChainAnalyzer extends Analyzer {
 
   boolean hasShingles() {
     return findLastFilter(Set.of("shingle")) >= 0;
+  }
+
+  boolean hasSynonyms() {
+    return findLastFilter(SynonymRules.TYPES) >= 0;
+  }
+
+  ChainAnalyzer removeSynonyms() {
+    return getSubchain(
+        tokenFilters.stream().filter(stage -> !SynonymRules.TYPES.contains(stage.type())).toList());
+  }
+
+  /** Returns this analyzer with only its first {@code filterCount} token filters. */
+  ChainAnalyzer truncateFilters(int filterCount) {
+    return getSubchain(tokenFilters.subList(0, filterCount));
+  }
+
+  private ChainAnalyzer getSubchain(List<Stage<TokenStream>> stages) {
+    return stages.size() == tokenFilters.size()
+        ? this
+        : subchains.computeIfAbsent(stages, this::withTokenFilters);
   }
 
   boolean hasSynonymsAfterRemoval() {

@@ -1,5 +1,6 @@
 package wulan.engine.analysis;
 
+import org.jspecify.annotations.Nullable;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.AnalyzerWrapper;
 import org.apache.lucene.analysis.shingle.FixedShingleFilter;
@@ -8,6 +9,7 @@ import org.apache.lucene.analysis.shingle.FixedShingleFilter;
 public final class ShingleAnalyzer extends AnalyzerWrapper {
   private final Analyzer delegate;
   private final int shingleSize;
+  private volatile @Nullable Analyzer analyzerWithoutSynonyms;
 
   private ShingleAnalyzer(Analyzer delegate, int shingleSize) {
     super(GLOBAL_REUSE_STRATEGY);
@@ -29,6 +31,26 @@ public final class ShingleAnalyzer extends AnalyzerWrapper {
         _ -> false,
         base.expansionFactor() * shingleSize,
         base.positionIncrementGap());
+  }
+
+  /** Returns the chain that {@code analyzer} is or wraps, or null for a language analyzer. */
+  static @Nullable ChainAnalyzer findChain(Analyzer analyzer) {
+    Analyzer base = analyzer instanceof ShingleAnalyzer shingles ? shingles.delegate : analyzer;
+    return base instanceof ChainAnalyzer chain ? chain : null;
+  }
+
+  /** Returns {@code analyzer} without the synonym filters of its {@link #findChain chain}. */
+  static Analyzer removeSynonyms(Analyzer analyzer) {
+    ChainAnalyzer chain = findChain(analyzer);
+    if (chain == null || !(analyzer instanceof ShingleAnalyzer shingles)) {
+      return chain == null ? analyzer : chain.removeSynonyms();
+    }
+    Analyzer variant = shingles.analyzerWithoutSynonyms;
+    if (variant == null) {
+      variant = new ShingleAnalyzer(chain.removeSynonyms(), shingles.shingleSize);
+      shingles.analyzerWithoutSynonyms = variant;
+    }
+    return variant;
   }
 
   @Override

@@ -272,6 +272,8 @@ final class TokenFilters {
       return "pattern_keyword_marker";
     } else if (type.equals("stop") && !options.getBoolean("remove_trailing", true)) {
       return "suggest_stop";
+    } else if (type.equals("unique") && options.getBoolean("only_on_same_position", false)) {
+      return "remove_duplicates";
     }
     return type.equals("lowercase") && options.hasOption("language") ? "language_lowercase" : type;
   }

@@ -1,5 +1,7 @@
 package wulan.engine.analysis;
 
+import static java.util.Objects.requireNonNull;
+import java.util.Collections;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -31,15 +33,25 @@ public final class TokenGraph {
    * @param term null if a filter removed the token, which leaves a gap
    * @param isSynonym whether a synonym filter added the token
    */
-  private record Token(
-      @Nullable BytesRef term, int endPosition, boolean isSynonym, int startOffset) {}
+  record Token(
+      @Nullable BytesRef term,
+      int endPosition,
+      boolean isSynonym,
+      int startOffset,
+      int endOffset) {}
 
   /**
    * One alternative of a section.
    *
    * @param terms one term for each position, or null for a gap
+   * @param startOffset with {@code endOffset}, the characters of the text that the terms stand for
    */
-  public record Path(List<@Nullable BytesRef> terms) {
+  public record Path(List<@Nullable BytesRef> terms, int startOffset, int endOffset) {
+    /** Creates a path that stands for no characters. */
+    public Path(List<@Nullable BytesRef> terms) {
+      this(terms, Integer.MAX_VALUE, 0);
+    }
+
     public boolean isGap() {
       return terms.stream().allMatch(Objects::isNull);
     }
@@ -63,6 +75,7 @@ public final class TokenGraph {
   private final NavigableMap<Integer, List<BytesRef>> termsByPosition = new TreeMap<>();
   private boolean hasUnequalAlternatives;
   private boolean hasSynonyms;
+  private boolean hasPlaceholders;
   private boolean endsWithToken;
 
   private TokenGraph() {}
@@ -82,6 +95,21 @@ public final class TokenGraph {
     boolean indexDropsGaps =
         indexAnalyzer instanceof ChainAnalyzer chain && chain.hasSynonymsAfterRemoval();
     return readTokens(analyzer, indexAnalyzer, field, text, !indexDropsGaps);
+  }
+
+  /** Returns the tokens of {@code analyzer} as an index receives them, without placeholders. */
+  static TokenGraph analyzeDocument(Analyzer analyzer, String field, String text) {
+    TokenGraph graph = new TokenGraph();
+    try (TokenStream stream = analyzer.tokenStream(field, text)) {
+      graph.addTokens(stream);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    return graph;
+  }
+
+  NavigableMap<Integer, List<Token>> getTokensByPosition() {
+    return tokensByPosition;
   }
 
   /** Returns the terms at each position that has any. */
@@ -106,6 +134,10 @@ public final class TokenGraph {
             .anyMatch(tokens -> tokens.stream().allMatch(Token::isSynonym));
   }
 
+  boolean hasPlaceholders() {
+    return hasPlaceholders;
+  }
+
   /** Returns whether the last token ends the text; if not, the user has finished typing it. */
   public boolean endsWithToken() {
     return endsWithToken;
@@ -113,8 +145,8 @@ public final class TokenGraph {
 
   /**
    * Splits the graph at the positions that every path passes, and returns the paths of each
-   * section. A path is a gap if all its words were removed. The first and last sections have a
-   * term.
+   * section. A path is a gap if all its words were removed; such a synonym is omitted beside
+   * a path with a term. The first and last sections have a term.
    */
   public List<List<Path>> listSections() {
     List<List<Path>> sections = new ArrayList<>();
@@ -125,16 +157,59 @@ public final class TokenGraph {
           end = Math.max(end, token.endPosition());
         }
       }
-      List<Path> paths = new ArrayList<>();
+      List<List<Token>> paths = new ArrayList<>();
       collectPaths(start, end, new ArrayList<>(), paths);
-      Stream<Path> gaps = paths.stream().filter(Path::isGap).distinct();
-      List<Path> termPaths = paths.stream().filter(path -> !path.isGap()).toList();
+      List<Path> termPaths =
+          paths.stream().map(TokenGraph::toPath).filter(path -> !path.isGap()).toList();
+      Stream<Path> gaps =
+          paths.stream()
+              .filter(path -> termPaths.isEmpty() || path.stream().noneMatch(Token::isSynonym))
+              .map(TokenGraph::toPath)
+              .filter(Path::isGap)
+              .distinct();
       if (!termPaths.isEmpty() || !sections.isEmpty()) {
         sections.add(Stream.concat(termPaths.stream(), gaps).toList());
       }
       start = end;
     }
     return sections;
+  }
+
+  /**
+   * Returns a section for each position with terms, whatever their position lengths, and one for
+   * each gap between those.
+   */
+  public List<List<Path>> listPositions() {
+    List<List<Path>> sections = new ArrayList<>();
+    int nextPosition = termsByPosition.firstKey();
+    for (int position : termsByPosition.keySet()) {
+      if (position > nextPosition) {
+        sections.add(List.of(new Path(Collections.nCopies(position - nextPosition, null))));
+      }
+      List<Path> paths = new ArrayList<>(1);
+      for (Token token : requireNonNull(tokensByPosition.get(position))) {
+        if (token.term() != null) {
+          paths.add(toPath(List.of(token)));
+        }
+      }
+      sections.add(paths);
+      nextPosition = position + 1;
+    }
+    return sections;
+  }
+
+  private static Path toPath(List<Token> tokens) {
+    List<@Nullable BytesRef> terms = new ArrayList<>(tokens.size());
+    int startOffset = Integer.MAX_VALUE;
+    int endOffset = 0;
+    for (Token token : tokens) {
+      terms.add(token.term());
+      if (token.term() != null) {
+        startOffset = Math.min(startOffset, token.startOffset());
+        endOffset = Math.max(endOffset, token.endOffset());
+      }
+    }
+    return new Path(terms, startOffset, endOffset);
   }
 
   /** Throws if a query with {@code count} paths or terms exceeds the clause limit. */
@@ -145,16 +220,16 @@ public final class TokenGraph {
   }
 
   private void collectPaths(
-      int position, int end, List<@Nullable BytesRef> prefix, List<Path> paths) {
+      int position, int end, List<Token> prefix, List<List<Token>> paths) {
     checkClauseCount(Math.max(paths.size(), prefix.size()));
     if (position >= end) {
-      paths.add(new Path(new ArrayList<>(prefix)));
+      paths.add(List.copyOf(prefix));
       return;
     }
     List<Token> tokens =
-        tokensByPosition.getOrDefault(position, List.of(new Token(null, position + 1, false, 0)));
+        tokensByPosition.getOrDefault(position, List.of(new Token(null, position + 1, false, 0, 0)));
     for (Token token : tokens) {
-      prefix.add(token.term());
+      prefix.add(token);
       collectPaths(token.endPosition(), end, prefix, paths);
       prefix.removeLast();
     }
@@ -172,12 +247,7 @@ public final class TokenGraph {
       markingAnalyzer = chain.getMarkingAnalyzer(keepsGapsBeforeSynonyms);
       hasShingles = chain.hasShingles();
     }
-    TokenGraph graph = new TokenGraph();
-    try (TokenStream stream = markingAnalyzer.tokenStream(field, text)) {
-      graph.addTokens(stream);
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
+    TokenGraph graph = analyzeDocument(markingAnalyzer, field, text);
     if (analyzer != indexAnalyzer) {
       graph.extendLastWord();
     }
@@ -201,7 +271,7 @@ public final class TokenGraph {
               && !word.isSynonym()
               && word.endPosition() == entry.getKey() + 1
               && word.startOffset() == last.startOffset()) {
-            tokens.set(i, new Token(word.term(), last.endPosition(), false, word.startOffset()));
+            tokens.set(i, new Token(word.term(), last.endPosition(), false, word.startOffset(), word.endOffset()));
             hasUnequalAlternatives = true;
           }
         }
@@ -224,7 +294,7 @@ public final class TokenGraph {
       position = Math.max(0, position + increment.getPositionIncrement());
       hasUnequalAlternatives |= length.getPositionLength() > 1;
       BytesRef term = null;
-      if (!type.type().equals(RemovedTokenMarker.TYPE)) {
+      if (!RemovedTokenMarker.isPlaceholder(type.type())) {
         TaskMemory.reserveBytes(bytes.getBytesRef().length);
         term = BytesRef.deepCopyOf(bytes.getBytesRef());
         termsByPosition.computeIfAbsent(position, _ -> new ArrayList<>(1)).add(term);
@@ -235,8 +305,10 @@ public final class TokenGraph {
           new Token(
               term,
               position + length.getPositionLength(),
-              type.type().equals(SynonymGraphFilter.TYPE_SYNONYM),
-              offset.startOffset()));
+              RemovedTokenMarker.isSynonym(type.type()),
+              offset.startOffset(),
+              offset.endOffset()));
+      hasPlaceholders |= term == null;
       hasSynonyms |= tokens.getLast().isSynonym();
       hasUnequalAlternatives |= (term == null) != (tokens.getFirst().term() == null);
     }

@@ -1,5 +1,6 @@
 package wulan.engine.percolate;
 
+import java.util.List;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.nio.ByteBuffer;
@@ -25,6 +26,13 @@ import wulan.state.mapping.FieldType;
 final class MappingSignatures {
   /** Raise this when a query compiles to other terms, or when {@link Features} changes. */
   static final int RULES_VERSION = 1;
+
+  /** As {@link #RULES_VERSION}, for the texts of indices with {@link #GRAPH_FILTER_TYPES}. */
+  private static final int GRAPH_RULES_VERSION = 2;
+
+  /** A part of the name of each filter type that can emit synonyms or a token graph. */
+  private static final List<String> GRAPH_FILTER_TYPES =
+      List.of("synonym", "word_delimiter_graph", "common_grams", "cjk_bigram");
 
   /** The name whose signature covers all fields and the settings of the index. */
   private static final String ALL_FIELDS = "*";
@@ -62,7 +70,12 @@ final class MappingSignatures {
     observedSchema = new ObservedSchema(schema);
     AnalysisSettings analysis = schema.getAnalyzers().getSettings();
     String rules = RULES_VERSION + " " + analysis.analysisVersion();
-    long analysisHash = Features.hashText(analysis.definitions().toString());
+    String definitions = analysis.definitions().toString();
+    long analysisHash =
+        Features.hashText(
+            GRAPH_FILTER_TYPES.stream().anyMatch(definitions::contains)
+                ? definitions + GRAPH_RULES_VERSION
+                : definitions);
     StringBuilder allFields =
         new StringBuilder(rules + " " + analysisHash)
             .append(IndexSettings.DEFAULT_FIELD.getValue(schema.getSettings()));

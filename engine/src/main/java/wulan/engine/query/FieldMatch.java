@@ -1,5 +1,7 @@
 package wulan.engine.query;
 
+import org.apache.lucene.search.DisjunctionMaxQuery;
+import wulan.engine.analysis.IndexedText;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -83,6 +85,7 @@ class FieldMatch {
     if (graph.getTermsByPosition().isEmpty()) {
       return null;
     }
+    IndexedText document = findIndexedText(graph, analyzer, text);
     Function<List<BytesRef>, Query> createPrefixes =
         terms ->
             combineQueries(
@@ -90,9 +93,9 @@ class FieldMatch {
                 Occur.SHOULD);
     if (graph.hasUnequalAlternatives()
         && (options.requiresAllTerms() || options.minimumShouldMatch() != null)) {
-      return createGraphQuery(graph, false, createPrefixes);
+      return createGraphQuery(graph, document, false, createPrefixes);
     }
-    List<Query> clauses = createTextClauses(graph, createPrefixes);
+    List<Query> clauses = createTextClauses(graph, document, createPrefixes);
     if (graph.hasUnequalAlternatives()) {
       // The shorter alternatives end before the last position. They add hits, but no score.
       List<BytesRef> lastTerms =
@@ -152,14 +155,71 @@ class FieldMatch {
     NavigableMap<Integer, List<BytesRef>> termsByPosition = graph.getTermsByPosition();
     if (termsByPosition.isEmpty()) {
       return null;
-    } else if (!endsWithPrefix && isSingleClause(termsByPosition)) {
-      return createPositionQuery(termsByPosition.firstEntry().getValue());
+    }
+    int expansionCount = endsWithPrefix ? options.maxExpansions() : 0;
+    List<List<TokenGraph.Path>> sections = null;
+    Query phrase;
+    if (!endsWithPrefix && isSingleClause(termsByPosition)) {
+      phrase = createPositionQuery(termsByPosition.firstEntry().getValue());
+    } else if (graph.hasUnequalAlternatives()) {
+      compilation.countLeaf();
+      sections = graph.listSections();
+      phrase = Phrases.createGraphQuery(field, sections, slop, expansionCount);
+    } else {
+      compilation.countLeaf();
+      phrase = Phrases.createPhraseQuery(field, termsByPosition, slop, expansionCount);
+    }
+    IndexedText document = findIndexedText(graph, analyzer, text);
+    NavigableMap<Integer, List<BytesRef>> alternative =
+        document == null || !field.getMapping().hasPositions()
+            ? null
+            : document.findPhraseAlternative(sections == null ? graph.listPositions() : sections);
+    if (alternative == null) {
+      return phrase;
     }
     compilation.countLeaf();
-    int expansionCount = endsWithPrefix ? options.maxExpansions() : 0;
-    return graph.hasUnequalAlternatives()
-        ? Phrases.createGraphQuery(field, graph.listSections(), slop, expansionCount)
-        : Phrases.createPhraseQuery(field, termsByPosition, slop, expansionCount);
+    return new DisjunctionMaxQuery(
+        List.of(phrase, Phrases.createPhraseQuery(field, alternative, slop, expansionCount)), 0);
+  }
+
+  /** Returns null if the query for {@code graph} needs no comparison with its own text. */
+  private @Nullable IndexedText findIndexedText(TokenGraph graph, Analyzer analyzer, String text) {
+    if (field.getType() != FieldType.TEXT) {
+      return null;
+    }
+    try {
+      return IndexedText.analyzeText(
+          graph, analyzer, field.getIndexAnalyzer().analyzer(), field.getPath(), text);
+    } catch (WulanException | IllegalArgumentException exception) {
+      if (QueryCompiler.isInvalidQuery(exception)) {
+        return null; // A document with this text would be refused.
+      }
+      throw exception;
+    }
+  }
+
+  /**
+   * Returns {@code clause}, the query for {@code paths}, so that {@code document} satisfies it. An
+   * added alternative adds hits, but no score.
+   */
+  private Query includeOwnText(
+      Query clause,
+      List<TokenGraph.Path> paths,
+      IndexedText document,
+      boolean usesPhrases,
+      @Nullable Function<List<BytesRef>, Query> createPrefix) {
+    NavigableMap<Integer, List<BytesRef>> alternative =
+        document.findClauseAlternative(paths, usesPhrases);
+    if (alternative == null) {
+      return clause;
+    } else if (alternative.isEmpty()) {
+      compilation.minimumShouldMatch.addStopWordClause(clause);
+      return clause;
+    }
+    Query words = combineQueries(createPositionQueries(alternative, createPrefix), Occur.MUST);
+    Query union = new DisjunctionMaxQuery(List.of(clause, new BoostQuery(words, 0)), 0);
+    compilation.minimumShouldMatch.addSynonymClause(union);
+    return union;
   }
 
   private @Nullable Query findBooleanQuery(Analyzer analyzer, String text, boolean endsWithPrefix) {
@@ -177,11 +237,12 @@ class FieldMatch {
                     ? createPrefixQuery(terms.getFirst(), null)
                     : createPositionQuery(terms)
             : null;
+    IndexedText document = findIndexedText(graph, analyzer, text);
     if (graph.hasUnequalAlternatives() && !isSingleClause(termsByPosition)) {
       return createGraphQuery(
-          graph, options.synonymPhrases() && field.getMapping().hasPositions(), createPrefix);
+          graph, document, options.synonymPhrases() && field.getMapping().hasPositions(), createPrefix);
     }
-    List<Query> clauses = createTextClauses(graph, createPrefix);
+    List<Query> clauses = createTextClauses(graph, document, createPrefix);
     return isSingleClause(termsByPosition)
         ? clauses.getFirst()
         : createBooleanQuery(clauses, getOperator());
@@ -195,6 +256,7 @@ class FieldMatch {
    */
   private Query createGraphQuery(
       TokenGraph graph,
+      @Nullable IndexedText document,
       boolean usesPhrases,
       @Nullable Function<List<BytesRef>, Query> createPrefix) {
     List<List<TokenGraph.Path>> sections = graph.listSections();
@@ -202,10 +264,13 @@ class FieldMatch {
     for (int i = 0; i < sections.size(); i++) {
       List<TokenGraph.Path> paths = sections.get(i).stream().filter(path -> !path.isGap()).toList();
       if (!paths.isEmpty()) {
-        Query clause =
-            createSectionQuery(paths, usesPhrases, i == sections.size() - 1 ? createPrefix : null);
-        // A document has no term for an alternative that consists of stop words.
+        Function<List<BytesRef>, Query> prefix = i == sections.size() - 1 ? createPrefix : null;
+        Query clause = createSectionQuery(paths, usesPhrases, prefix);
+        // A document has no term for the part of the text that consists of stop words.
         boolean hasGap = paths.size() < sections.get(i).size();
+        if (!hasGap && document != null) {
+          clause = includeOwnText(clause, paths, document, usesPhrases, prefix);
+        }
         builder.add(clause, hasGap ? Occur.SHOULD : getOperator());
         compilation.minimumShouldMatch.addSynonymClause(clause);
         if (hasGap) {
@@ -239,8 +304,20 @@ class FieldMatch {
 
   /** Returns one clause for each position of {@code graph}. */
   private List<Query> createTextClauses(
-      TokenGraph graph, @Nullable Function<List<BytesRef>, Query> createPrefix) {
+      TokenGraph graph,
+      @Nullable IndexedText document,
+      @Nullable Function<List<BytesRef>, Query> createPrefix) {
     List<Query> clauses = createPositionQueries(graph.getTermsByPosition(), createPrefix);
+    if (document != null) {
+      int index = 0;
+      for (List<TokenGraph.Path> paths : graph.listPositions()) {
+        if (!paths.getFirst().isGap()) {
+          Function<List<BytesRef>, Query> prefix = index == clauses.size() - 1 ? createPrefix : null;
+          clauses.set(index, includeOwnText(clauses.get(index), paths, document, false, prefix));
+          index++;
+        }
+      }
+    }
     // Without its alternatives, a text of one position is one term, to which no minimum applies.
     if (graph.hasReplacedWords()
         || (clauses.size() == 1 && graph.getTermsByPosition().firstEntry().getValue().size() > 1)) {

@@ -254,7 +254,9 @@ final class QueryStringCompiler extends QueryParser {
   protected @Nullable Query getBooleanQuery(List<BooleanClause> clauses) {
     return clauses.isEmpty()
         ? null
-        : Compilation.fixPureNegative(new BooleanQuery.Builder().add(clauses).build());
+        : Compilation.fixPureNegative(
+            compilation.minimumShouldMatch.applyToText(
+                new BooleanQuery.Builder().add(clauses).build(), null));
   }
 
   /**

@@ -1,0 +1,217 @@
+package wulan.engine.analysis;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+import wulan.engine.analysis.TokenGraph.Path;
+import wulan.engine.analysis.TokenGraph.Token;
+
+/**
+ * The terms and positions that the index has for a document with exactly a query's text.
+ *
+ * <p>Most filters read a token graph as a sequence, and an index stores no position lengths, so the
+ * query for a text with alternatives can miss that document. Such a query gets the document's terms
+ * as one more alternative. Used by one thread.
+ */
+public final class IndexedText {
+  /** Prefers a whole word of the text to its synonyms, its shingles and its n-grams. */
+  private static final Comparator<Token> PREFERENCE =
+      Comparator.comparing(Token::isSynonym)
+          .thenComparingInt(token -> token.endOffset() - token.startOffset())
+          .thenComparingInt(token -> -requireNonNull(token.term()).length);
+
+  private final Analyzer searchAnalyzer;
+  private final Analyzer indexAnalyzer;
+  private final String field;
+  private final String text;
+  private final TokenGraph tokens;
+  private final Map<BytesRef, Set<Integer>> positionsByTerm = new HashMap<>();
+  private @Nullable Boolean expectsMatch;
+
+  private IndexedText(Analyzer searchAnalyzer, Analyzer indexAnalyzer, String field, String text) {
+    this.searchAnalyzer = searchAnalyzer;
+    this.indexAnalyzer = indexAnalyzer;
+    this.field = field;
+    this.text = text;
+    tokens = TokenGraph.analyzeDocument(indexAnalyzer, field, text);
+    tokens
+        .getTermsByPosition()
+        .forEach(
+            (position, terms) ->
+                terms.forEach(
+                    term ->
+                        positionsByTerm.computeIfAbsent(term, _ -> new HashSet<>(2)).add(position)));
+  }
+
+  /**
+   * Returns null if neither synonyms nor alternatives can have changed {@code query}, the tokens of
+   * {@code text} under {@code searchAnalyzer}, or if the document has too many terms for a query.
+   */
+  public static @Nullable IndexedText analyzeText(
+      TokenGraph query, Analyzer searchAnalyzer, Analyzer indexAnalyzer, String field, String text) {
+    if (!query.hasUnequalAlternatives()
+        && !query.hasPlaceholders()
+        && !hasSynonyms(searchAnalyzer)
+        && !hasSynonyms(indexAnalyzer)) {
+      return null;
+    }
+    try {
+      return new IndexedText(searchAnalyzer, indexAnalyzer, field, text);
+    } catch (IndexSearcher.TooManyClauses _) {
+      return null;
+    }
+  }
+
+  /**
+   * Returns the terms that the clause for the alternatives {@code paths} must also accept, or null
+   * if it needs none. They are empty if the document has no term for that part of the text.
+   *
+   * @param adjacent whether the clause requires the terms of a path as a phrase
+   */
+  public @Nullable NavigableMap<Integer, List<BytesRef>> findClauseAlternative(
+      List<Path> paths, boolean adjacent) {
+    if (containsAnyPath(paths, adjacent) || !expectsMatch()) {
+      return null;
+    }
+    return selectTerms(
+        paths.stream().mapToInt(Path::startOffset).min().orElseThrow(),
+        paths.stream().mapToInt(Path::endOffset).max().orElseThrow());
+  }
+
+  /** Returns the phrase that the one of {@code sections} must also accept, or null. */
+  public @Nullable NavigableMap<Integer, List<BytesRef>> findPhraseAlternative(
+      List<List<Path>> sections) {
+    return positionsByTerm.isEmpty() || containsPhrase(sections) || !expectsMatch()
+        ? null
+        : selectTerms(-1, Integer.MAX_VALUE);
+  }
+
+  private boolean containsAnyPath(List<Path> paths, boolean adjacent) {
+    for (Path path : paths) {
+      if (adjacent && path.terms().size() > 1
+          ? containsPhrase(List.of(List.of(path)))
+          : path.terms().stream()
+              .allMatch(term -> term == null || positionsByTerm.containsKey(term))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean containsPhrase(List<List<Path>> sections) {
+    // The positions after the matches of the sections so far.
+    Set<Integer> ends = Set.of();
+    boolean canStart = true;
+    for (List<Path> paths : sections) {
+      Set<Integer> nextEnds = new HashSet<>();
+      for (Path path : paths) {
+        NavigableMap<Integer, List<BytesRef>> terms = path.getTermsByPosition();
+        Set<Integer> starts = new HashSet<>(ends);
+        if (canStart && !terms.isEmpty()) {
+          getPositions(terms.firstEntry().getValue().getFirst())
+              .forEach(position -> starts.add(position - terms.firstKey()));
+        }
+        terms.forEach(
+            (distance, term) ->
+                starts.removeIf(start -> !getPositions(term.getFirst()).contains(start + distance)));
+        starts.forEach(start -> nextEnds.add(start + path.terms().size()));
+      }
+      ends = nextEnds;
+      canStart &= paths.stream().anyMatch(Path::isGap);
+    }
+    return !ends.isEmpty();
+  }
+
+  private Set<Integer> getPositions(BytesRef term) {
+    return positionsByTerm.getOrDefault(term, Set.of());
+  }
+
+  /** Returns one term for each position with a token that overlaps the given characters. */
+  private NavigableMap<Integer, List<BytesRef>> selectTerms(int startOffset, int endOffset) {
+    NavigableMap<Integer, List<BytesRef>> termsByPosition = new TreeMap<>();
+    tokens
+        .getTokensByPosition()
+        .forEach(
+            (position, candidates) ->
+                candidates.stream()
+                    .filter(token -> overlapsRange(token, startOffset, endOffset))
+                    .min(PREFERENCE)
+                    .ifPresent(
+                        token ->
+                            termsByPosition.put(position, List.of(requireNonNull(token.term())))));
+    return termsByPosition;
+  }
+
+  /** An empty range, which the replacement of a character filter can have, covers one character. */
+  private static boolean overlapsRange(Token token, int startOffset, int endOffset) {
+    return (token.startOffset() < endOffset || token.startOffset() == startOffset)
+        && (startOffset < token.endOffset() || token.startOffset() == startOffset);
+  }
+
+  /**
+   * Returns false if the mapping asks for the miss: the two analyzers produce different terms even
+   * without their synonyms, or a rule of only one of them replaces a word.
+   */
+  private boolean expectsMatch() {
+    if (expectsMatch == null) {
+      expectsMatch =
+          searchAnalyzer == indexAnalyzer
+              || (listReplacedOffsets(searchAnalyzer).equals(listReplacedOffsets(indexAnalyzer))
+                  && matchesWithoutSynonyms());
+    }
+    return expectsMatch;
+  }
+
+  private boolean matchesWithoutSynonyms() {
+    Analyzer plainSearchAnalyzer = ShingleAnalyzer.removeSynonyms(searchAnalyzer);
+    Analyzer plainIndexAnalyzer = ShingleAnalyzer.removeSynonyms(indexAnalyzer);
+    TokenGraph query = TokenGraph.analyzeText(plainSearchAnalyzer, plainIndexAnalyzer, field, text);
+    if (query.getTermsByPosition().isEmpty()) {
+      return true;
+    }
+    IndexedText document = new IndexedText(plainSearchAnalyzer, plainIndexAnalyzer, field, text);
+    return (query.hasUnequalAlternatives() ? query.listSections() : query.listPositions())
+        .stream().allMatch(paths -> document.containsAnyPath(paths, false));
+  }
+
+  /** Returns the start offsets of the words that a synonym filter of {@code analyzer} omits. */
+  private Set<Integer> listReplacedOffsets(Analyzer analyzer) {
+    ChainAnalyzer chain = ShingleAnalyzer.findChain(analyzer);
+    Set<Integer> offsets = new HashSet<>();
+    for (int index = 0; chain != null && index < chain.getTokenFilters().size(); index++) {
+      if (SynonymRules.TYPES.contains(chain.getTokenFilters().get(index).type())) {
+        Set<BytesRef> outputTerms =
+            listTokens(chain.truncateFilters(index + 1)).stream()
+                .map(token -> requireNonNull(token.term()))
+                .collect(Collectors.toSet());
+        listTokens(chain.truncateFilters(index)).stream()
+            .filter(token -> !token.isSynonym() && !outputTerms.contains(token.term()))
+            .forEach(token -> offsets.add(token.startOffset()));
+      }
+    }
+    return offsets;
+  }
+
+  private List<Token> listTokens(Analyzer analyzer) {
+    return TokenGraph.analyzeDocument(analyzer, field, text).getTokensByPosition().values().stream()
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private static boolean hasSynonyms(Analyzer analyzer) {
+    ChainAnalyzer chain = ShingleAnalyzer.findChain(analyzer);
+    return chain != null && chain.hasSynonyms();
+  }
+}

@@ -1,0 +1,272 @@
+package wulan.engine.query;
+
+import wulan.engine.analysis.TokenGraph;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import wulan.engine.cases.LocalIndices;
+import wulan.engine.cases.Scenario;
+import wulan.engine.document.IndexSchema;
+import wulan.engine.document.IndexSchemas;
+import wulan.runtime.Json;
+import wulan.runtime.WulanException;
+import wulan.state.index.IndexMetadata;
+import wulan.runtime.IndexUuid;
+import wulan.state.mapping.Mapping;
+import wulan.rest.admin.SettingsJson;
+
+/** A text finds the document that has it, and its words stay required, in any chain of filters. */
+class OwnTextTest {
+  private static final int CHAIN_COUNT = Integer.getInteger("wulan.chains", 120);
+  private static final String DEFINITION =
+      """
+      {'settings': {'number_of_shards': 1, 'analysis': {
+         'filter': {
+           'typing_stop': {'type': 'stop', 'remove_trailing': false},
+           'long': {'type': 'length', 'min': 3},
+           'parts': {'type': 'word_delimiter_graph', 'catenate_all': true},
+           'stacked_parts': {'type': 'word_delimiter', 'preserve_original': true},
+           'unique_stem': {'type': 'unique', 'only_on_same_position': true},
+           'compounds': {'type': 'dictionary_decompounder', 'word_list': ['phone', 'shirt']},
+           'bigrams': {'type': 'shingle', 'output_unigrams': false, 'output_unigrams_if_no_shingles': true},
+           'grams': {'type': 'common_grams', 'common_words': ['of', 'red']},
+           'prefixes': {'type': 'edge_ngram', 'min_gram': 2, 'max_gram': 4},
+           'branches': {'type': 'multiplexer', 'filters': ['porter_stem', 'stop, reverse']},
+           'graph': {'type': 'synonym_graph', 'lenient': true, 'synonyms': [%1$s]},
+           'flat': {'type': 'synonym', 'lenient': true, 'synonyms': [%1$s]},
+           'second': {'type': 'synonym_graph', 'lenient': true, 'synonyms': ['phone, telephone', 'red, dark pink']},
+           'mapped': {'type': 'synonym_graph', 'synonyms': ['tv => television', 'in => in, inch']}},
+         'analyzer': {'indexing': {'tokenizer': 'whitespace', 'filter': [%2$s]},
+                      'searching': {'tokenizer': 'whitespace', 'filter': [%3$s]}}}},
+       'mappings': {'properties': {'id': {'type': 'keyword'},
+         'title': {'type': '%4$s', 'analyzer': 'indexing', 'search_analyzer': '%5$s'}}}}
+      """;
+  private static final String RULES =
+      "'inch, in', 'information technology, it', 'tshirt, t-shirt, tee', 'hp, cell phone',"
+          + " 'sofa, couch', 'usb c, type c, usbc', 'lamp, source of light'";
+  private static final List<String> SYNONYM_FILTERS = List.of("graph", "graph", "flat", "second");
+  private static final List<String> OTHER_FILTERS =
+      splitWords(
+          "stop stop stop typing_stop long parts stacked_parts word_delimiter word_delimiter_graph"
+              + " flatten_graph unique unique_stem compounds shingle bigrams grams prefixes branches"
+              + " porter_stem keyword_repeat lowercase phonetic");
+  private static final List<String> WORDS =
+      List.of(
+          ("inch,in,it,information technology,tshirt,t-shirt,hp,cell phone,phone,sofa,usb c,usbc,lamp,"
+                  + "source of light,of,the,for,red,cases,wi-fi,x")
+              .split(","));
+  private static final List<String> QUERIES =
+      List.of(
+          "{'match_phrase': {'title': '%s'}}",
+          "{'match_phrase': {'title': {'query': '%s', 'slop': 1}}}",
+          "{'match_phrase_prefix': {'title': {'query': '%s', 'max_expansions': 100}}}",
+          "{'match': {'title': '%s'}}",
+          "{'match': {'title': {'query': '%s', 'operator': 'and'}}}",
+          "{'match': {'title': {'query': '%s', 'minimum_should_match': '100%%'}}}",
+          "{'match_bool_prefix': {'title': {'query': '%s', 'operator': 'and'}}}",
+          "{'query_string': {'query': 'id:none OR title:(%s)', 'default_operator': 'and'}}",
+          "{'query_string': {'query': '%s', 'default_field': 'title', 'minimum_should_match': '100%%'}}");
+
+  @TempDir Path directory;
+
+  @Test
+  void findsItsOwnTextInRandomChains() throws IOException {
+    List<String> misses = new ArrayList<>();
+    int searchCount = 0;
+    for (int seed = 0; seed < CHAIN_COUNT; seed++) {
+      Random random = new Random(seed);
+      List<String> filters = new ArrayList<>(pickElements(random, OTHER_FILTERS, 3));
+      filters.addAll(pickElements(random, SYNONYM_FILTERS, 2));
+      Collections.shuffle(filters, random);
+      List<String> indexFilters = new ArrayList<>(filters);
+      if (random.nextInt(3) > 0) {
+        indexFilters.removeAll(SYNONYM_FILTERS);
+      }
+      ObjectNode definition = createDefinition(indexFilters, filters, "text");
+      List<String> titles =
+          selectSearchableTitles(
+              definition,
+              Stream.generate(() -> String.join(" ", pickElements(random, WORDS, 4)))
+                  .limit(12)
+                  .distinct()
+                  .toList());
+      try (LocalIndices indices = createIndices("chain" + seed, definition, titles)) {
+        for (String title : titles) {
+          for (String query : QUERIES) {
+            searchCount++;
+            JsonNode response = runSearch(indices, query.formatted(title));
+            if (!listIds(response).contains(title) && !exceedsClauseLimit(response)) {
+              misses.add(indexFilters + " " + filters + " " + query.formatted(title));
+            }
+          }
+        }
+      }
+    }
+    assertThat(misses).isEmpty();
+    assertThat(searchCount).isGreaterThan(CHAIN_COUNT * QUERIES.size() * 6);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      stop                      | graph stop                  | and    | inch nails                   | 2 inch nails                 | copper nails
+      stop                      | flat stop                   | and    | inch nails                   | 2 inch nails                 | copper nails
+      stop                      | graph stop                  | phrase | information technology books | information technology books | cooking books
+      stop long                 | graph stop long             | and    | inch nails                   | 2 inch nails                 | copper nails
+      stop                      | graph stop                  | and    | in nails                     | copper nails                 | 2 inch screws
+      stop                      | mapped stop                 | and    | in nails                     | nails in box                 | 2 inch screws
+      flat stop word_delimiter  | flat stop word_delimiter    | phrase | stand for monitor            | stand for monitor            | stand monitor
+      graph stop flatten_graph  | graph stop flatten_graph    | phrase | stand of the year            | stand of the year            | stand year
+      word_delimiter_graph      | graph word_delimiter_graph  | and    | red tshirt                   | tshirt in red                | red hat
+      lowercase                 | graph second                | and    | black hp case                | black case for hp            | black case
+      stop unique_stem          | stop graph unique_stem      | phrase | cover for sofa               | cover for couch              | cover sofa
+      compounds                 | flat compounds              | and    | case hp                      | hp case                      | case
+      shingle                   | graph shingle               | and    | big sofa bed                 | bed and big sofa             | big bed
+      graph                     | graph                       | phrase | usb c charger                | new usb c charger            | usb c wall charger
+      lowercase                 | mapped                      | and    | big tv                       | big television               | big tv
+      porter_stem               | graph                       | and    | sofa covers                  |                              | sofa covers
+      """)
+  void findsOnlyTheExpectedTitle(
+      String indexFilters,
+      String searchFilters,
+      String queryType,
+      String text,
+      String expectedTitle,
+      String otherTitle)
+      throws IOException {
+    List<String> expectedTitles = Stream.ofNullable(expectedTitle).toList();
+    try (LocalIndices indices =
+        createIndices(
+            "index",
+            createDefinition(splitWords(indexFilters), splitWords(searchFilters), "text"),
+            Stream.concat(expectedTitles.stream(), Stream.of(otherTitle)).toList())) {
+      String query = QUERIES.get(queryType.equals("phrase") ? 0 : 4).formatted(text);
+
+      assertThat(listIds(runSearch(indices, query))).isEqualTo(expectedTitles);
+    }
+  }
+
+  @Test
+  void findsItsOwnTextInTheShinglesOfAField() throws IOException {
+    String title = "big hp case for usb c";
+    ObjectNode definition =
+        createDefinition(List.of("stop"), List.of("graph", "stop"), "search_as_you_type");
+    try (LocalIndices indices = createIndices("index", definition, List.of(title, "big case"))) {
+      for (String field : List.of("title._2gram", "title._3gram")) {
+        for (String query : List.of(QUERIES.get(0), QUERIES.get(4))) {
+          assertThat(listIds(runSearch(indices, query.replace("title", field).formatted(title))))
+              .containsExactly(title);
+        }
+      }
+    }
+  }
+
+  @Test
+  void keepsNoStateOfATrailingStopFilterBetweenTexts() throws IOException {
+    ObjectNode definition =
+        createDefinition(List.of("lowercase"), List.of("graph", "typing_stop"), "text");
+    try (LocalIndices indices = createIndices("index", definition, List.of("desk", "the chair"))) {
+      String query = QUERIES.get(3);
+
+      assertThat(listIds(runSearch(indices, query.formatted("the desk")))).containsExactly("desk");
+      assertThat(listIds(runSearch(indices, query.formatted("desk")))).containsExactly("desk");
+      assertThat(listIds(runSearch(indices, query.formatted("bed the"))))
+          .containsExactly("the chair");
+      assertThat(listIds(runSearch(indices, query.formatted("bed the ")))).isEmpty();
+    }
+  }
+
+  /** Omits the titles that a write refuses, and those that leave no term. */
+  private static List<String> selectSearchableTitles(ObjectNode definition, List<String> titles) {
+    IndexSchema schema =
+        new IndexSchemas()
+            .getSchema(
+                new IndexMetadata(
+                    new IndexUuid(1),
+                    "listings",
+                    1,
+                    0,
+                    SettingsJson.parseSettings(definition.get("settings"), "index."),
+                    Mapping.EMPTY.mergePatch(definition.get("mappings")),
+                    new TreeMap<>()));
+    return titles.stream().filter(title -> isSearchable(schema, title)).toList();
+  }
+
+  private static boolean isSearchable(IndexSchema schema, String title) {
+    try {
+      schema.checkNewSource("1", Json.toBytes(Json.createObject().put("title", title)));
+    } catch (WulanException _) {
+      return false;
+    }
+    var analyzer = schema.getAnalyzer("indexing");
+    return !TokenGraph.analyzeText(analyzer, analyzer, "title", title)
+        .getTermsByPosition()
+        .isEmpty();
+  }
+
+  private static ObjectNode createDefinition(
+      List<String> indexFilters, List<String> searchFilters, String fieldType) {
+    return (ObjectNode)
+        parseJson(
+            DEFINITION.formatted(
+                RULES,
+                quoteNames(indexFilters),
+                quoteNames(searchFilters),
+                fieldType,
+                indexFilters.equals(searchFilters) ? "indexing" : "searching"));
+  }
+
+  private LocalIndices createIndices(String name, ObjectNode definition, List<String> titles)
+      throws IOException {
+    List<ObjectNode> documents =
+        titles.stream().map(text -> Json.createObject().put("id", text).put("title", text)).toList();
+    return new LocalIndices(
+        directory.resolve(name), List.of(new Scenario.Index("listings", definition, documents)));
+  }
+
+  private static JsonNode runSearch(LocalIndices indices, String query) throws IOException {
+    return indices.runSearch(parseJson("{'size': 20, 'query': " + query + "}"), false);
+  }
+
+  private static List<String> listIds(JsonNode response) {
+    return response.findValuesAsText("_id");
+  }
+
+  private static boolean exceedsClauseLimit(JsonNode response) {
+    return response.at("/error/reason").asText().contains("maxClauseCount");
+  }
+
+  private static List<String> pickElements(Random random, List<String> elements, int maxCount) {
+    return random.ints(1 + random.nextInt(maxCount), 0, elements.size())
+        .mapToObj(elements::get)
+        .toList();
+  }
+
+  private static JsonNode parseJson(String text) {
+    return Json.parseJson(text.replace('\'', '"'));
+  }
+
+  private static List<String> splitWords(String text) {
+    return List.of(text.split(" "));
+  }
+
+  private static String quoteNames(List<String> names) {
+    return names.stream().map(name -> "'" + name + "'").collect(Collectors.joining(","));
+  }
+}

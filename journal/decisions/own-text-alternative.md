@@ -1,0 +1,33 @@
+# A text finds itself in every chain
+
+## Problem
+
+The promise that no synonym makes a query miss its own text was kept by one repair for each known combination of filters. Testers found eight more combinations
+in an hour. Most of Lucene's filters read a token graph as a sequence, and an index stores no position lengths, so no repair of the graph covers all chains.
+
+## Options
+
+| option | result |
+|---|---|
+| Refuse the chains that fail | Existing indices stay wrong, and definitions that OpenSearch accepts become a 400. Not needed, because the chosen option holds in every chain. |
+| Always add the index analyzer's query with the boost 0 | Rejected on paper. Every query with a synonym doubles, loses the kernel's plans for plain terms, and defeats rules such as `tv => television`. |
+| One alternative for the whole text | Rejected on paper. `query_string` regroups the clauses of a text and `minimum_should_match` counts them, so the number of clauses must stay. |
+| Run the query on a `MemoryIndex` of the text | Rejected on paper. It is exact, but rewrites fuzzy and blended queries, which share state within a search. |
+| **Compare the graph with the indexed terms, and widen only what misses** | Chosen. |
+
+`IndexedText` analyzes the text with the index analyzer. A clause that this document does not satisfy also accepts the document's terms at the clause's offsets,
+with the boost 0. If it has no term there, the word is a stop word of the index, and the clause is optional. A phrase that misses gets the indexed phrase as a scored alternative.
+A query that already finds its text is unchanged, with OpenSearch's scores.
+
+Two misses are what the mapping asks for, and stay: analyzers whose terms differ even without synonyms, and a rule that replaces a word on one side only.
+
+## Result
+
+`OwnTextTest` found no miss in 1,500 random chains of up to five filters, with up to 12 texts and 9 kinds of query each. It runs 120 chains by default, and fails on 0.4.0.
+
+The cost is one more analysis of the query's text on a field with synonyms or a token graph. It was not measured.
+
+## What it does not cover
+
+The comparison knows the text, but not the words around it in a document. With a synonym of several words in the *index* analyzer, the positions inside that synonym depend on
+its other alternatives, so a phrase that begins or ends in its middle can miss. In a chain that garbles the graph, the synonyms themselves can be missed, as in OpenSearch.
