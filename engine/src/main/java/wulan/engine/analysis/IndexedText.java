@@ -52,7 +52,9 @@ public final class IndexedText {
             (position, terms) ->
                 terms.forEach(
                     term ->
-                        positionsByTerm.computeIfAbsent(term, _ -> new HashSet<>(2)).add(position)));
+                        positionsByTerm
+                            .computeIfAbsent(term, _ -> new HashSet<>(2))
+                            .add(position)));
   }
 
   /**
@@ -60,7 +62,11 @@ public final class IndexedText {
    * {@code text} under {@code searchAnalyzer}, or if the document has too many terms for a query.
    */
   public static @Nullable IndexedText analyzeText(
-      TokenGraph query, Analyzer searchAnalyzer, Analyzer indexAnalyzer, String field, String text) {
+      TokenGraph query,
+      Analyzer searchAnalyzer,
+      Analyzer indexAnalyzer,
+      String field,
+      String text) {
     if (!query.hasUnequalAlternatives()
         && !query.hasPlaceholders()
         && !hasSynonyms(searchAnalyzer)
@@ -125,7 +131,8 @@ public final class IndexedText {
         }
         terms.forEach(
             (distance, term) ->
-                starts.removeIf(start -> !getPositions(term.getFirst()).contains(start + distance)));
+                starts.removeIf(
+                    start -> !getPositions(term.getFirst()).contains(start + distance)));
         starts.forEach(start -> nextEnds.add(start + path.terms().size()));
       }
       ends = nextEnds;

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Applies a filter that only removes tokens, but keeps each removed token as a placeholder with its
- * position and position length. The filter is reset for each token, and its decision can depend only
- * on that token and on whether it ends the text.
+ * position and position length. The filter is reset for each token, and its decision can depend
+ * only on that token and on whether it ends the text.
  */
 final class RemovedTokenMarker extends TokenFilter {
   private static final String WORD_TYPE = "<REMOVED>";

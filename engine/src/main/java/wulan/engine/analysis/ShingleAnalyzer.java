@@ -1,9 +1,9 @@
 package wulan.engine.analysis;
 
-import org.jspecify.annotations.Nullable;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.AnalyzerWrapper;
 import org.apache.lucene.analysis.shingle.FixedShingleFilter;
+import org.jspecify.annotations.Nullable;
 
 /** Joins each run of a fixed number of another analyzer's tokens into one token. */
 public final class ShingleAnalyzer extends AnalyzerWrapper {

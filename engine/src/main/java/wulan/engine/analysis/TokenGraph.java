@@ -1,10 +1,11 @@
 package wulan.engine.analysis;
 
 import static java.util.Objects.requireNonNull;
-import java.util.Collections;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -13,7 +14,6 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
-import org.apache.lucene.analysis.synonym.SynonymGraphFilter;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionLengthAttribute;
@@ -145,8 +145,8 @@ public final class TokenGraph {
 
   /**
    * Splits the graph at the positions that every path passes, and returns the paths of each
-   * section. A path is a gap if all its words were removed; such a synonym is omitted beside
-   * a path with a term. The first and last sections have a term.
+   * section. A path is a gap if all its words were removed; such a synonym is omitted beside a path
+   * with a term. The first and last sections have a term.
    */
   public List<List<Path>> listSections() {
     List<List<Path>> sections = new ArrayList<>();
@@ -219,15 +219,15 @@ public final class TokenGraph {
     }
   }
 
-  private void collectPaths(
-      int position, int end, List<Token> prefix, List<List<Token>> paths) {
+  private void collectPaths(int position, int end, List<Token> prefix, List<List<Token>> paths) {
     checkClauseCount(Math.max(paths.size(), prefix.size()));
     if (position >= end) {
       paths.add(List.copyOf(prefix));
       return;
     }
     List<Token> tokens =
-        tokensByPosition.getOrDefault(position, List.of(new Token(null, position + 1, false, 0, 0)));
+        tokensByPosition.getOrDefault(
+            position, List.of(new Token(null, position + 1, false, 0, 0)));
     for (Token token : tokens) {
       prefix.add(token);
       collectPaths(token.endPosition(), end, prefix, paths);
@@ -271,7 +271,10 @@ public final class TokenGraph {
               && !word.isSynonym()
               && word.endPosition() == entry.getKey() + 1
               && word.startOffset() == last.startOffset()) {
-            tokens.set(i, new Token(word.term(), last.endPosition(), false, word.startOffset(), word.endOffset()));
+            tokens.set(
+                i,
+                new Token(
+                    word.term(), last.endPosition(), false, word.startOffset(), word.endOffset()));
             hasUnequalAlternatives = true;
           }
         }

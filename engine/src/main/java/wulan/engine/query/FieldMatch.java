@@ -1,7 +1,5 @@
 package wulan.engine.query;
 
-import org.apache.lucene.search.DisjunctionMaxQuery;
-import wulan.engine.analysis.IndexedText;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -14,6 +12,7 @@ import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.BoostQuery;
+import org.apache.lucene.search.DisjunctionMaxQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.SynonymQuery;
 import org.apache.lucene.util.BytesRef;
@@ -21,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.api.query.MatchOptions;
 import wulan.api.query.Query.MatchType;
 import wulan.api.query.Query.Prefix;
+import wulan.engine.analysis.IndexedText;
 import wulan.engine.analysis.TokenGraph;
 import wulan.engine.document.SchemaField;
 import wulan.runtime.WulanException;
@@ -240,7 +240,10 @@ class FieldMatch {
     IndexedText document = findIndexedText(graph, analyzer, text);
     if (graph.hasUnequalAlternatives() && !isSingleClause(termsByPosition)) {
       return createGraphQuery(
-          graph, document, options.synonymPhrases() && field.getMapping().hasPositions(), createPrefix);
+          graph,
+          document,
+          options.synonymPhrases() && field.getMapping().hasPositions(),
+          createPrefix);
     }
     List<Query> clauses = createTextClauses(graph, document, createPrefix);
     return isSingleClause(termsByPosition)
@@ -312,7 +315,8 @@ class FieldMatch {
       int index = 0;
       for (List<TokenGraph.Path> paths : graph.listPositions()) {
         if (!paths.getFirst().isGap()) {
-          Function<List<BytesRef>, Query> prefix = index == clauses.size() - 1 ? createPrefix : null;
+          Function<List<BytesRef>, Query> prefix =
+              index == clauses.size() - 1 ? createPrefix : null;
           clauses.set(index, includeOwnText(clauses.get(index), paths, document, false, prefix));
           index++;
         }

@@ -1,6 +1,5 @@
 package wulan.engine.query;
 
-import wulan.engine.analysis.TokenGraph;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -18,16 +17,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import wulan.engine.analysis.TokenGraph;
 import wulan.engine.cases.LocalIndices;
 import wulan.engine.cases.Scenario;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.IndexSchemas;
+import wulan.rest.admin.SettingsJson;
+import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
 import wulan.state.index.IndexMetadata;
-import wulan.runtime.IndexUuid;
 import wulan.state.mapping.Mapping;
-import wulan.rest.admin.SettingsJson;
 
 /** A text finds the document that has it, and its words stay required, in any chain of filters. */
 class OwnTextTest {
@@ -235,7 +235,9 @@ class OwnTextTest {
   private LocalIndices createIndices(String name, ObjectNode definition, List<String> titles)
       throws IOException {
     List<ObjectNode> documents =
-        titles.stream().map(text -> Json.createObject().put("id", text).put("title", text)).toList();
+        titles.stream()
+            .map(text -> Json.createObject().put("id", text).put("title", text))
+            .toList();
     return new LocalIndices(
         directory.resolve(name), List.of(new Scenario.Index("listings", definition, documents)));
   }
@@ -253,7 +255,8 @@ class OwnTextTest {
   }
 
   private static List<String> pickElements(Random random, List<String> elements, int maxCount) {
-    return random.ints(1 + random.nextInt(maxCount), 0, elements.size())
+    return random
+        .ints(1 + random.nextInt(maxCount), 0, elements.size())
         .mapToObj(elements::get)
         .toList();
   }

@@ -1,15 +1,16 @@
 package wulan.master.metadata;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import wulan.runtime.WulanException;
 import wulan.state.index.IndexBlock;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexSettings;
 import wulan.state.job.IndexSwap;
+import wulan.state.mapping.FieldMapping;
 import wulan.state.settings.Settings;
 
 /** Decides which settings can change on an existing index. */
@@ -78,7 +79,10 @@ final class IndexSettingsUpdate {
    */
   private static Set<String> listIndexTimePrefixes(IndexMetadata metadata) {
     Set<String> prefixes = new TreeSet<>();
-    collectFieldAnalyzers(metadata.mapping().toJson(), prefixes);
+    metadata.mapping().fields().values().stream()
+        .map(IndexSettingsUpdate::findAnalyzerPrefix)
+        .filter(Objects::nonNull)
+        .forEach(prefixes::add);
     for (String analyzerPrefix : List.copyOf(prefixes)) {
       for (String kind : COMPONENT_KINDS) {
         // The name of the one tokenizer is not split.
@@ -97,15 +101,34 @@ final class IndexSettingsUpdate {
     return prefixes;
   }
 
-  private static void collectFieldAnalyzers(JsonNode field, Set<String> prefixes) {
-    if (field.path("type").asText().equals("text")) {
-      prefixes.add(formatPrefix("analyzer", field.path("analyzer").asText("default")));
-    }
-    if (field.path("normalizer").isTextual()) {
-      prefixes.add(formatPrefix("normalizer", field.path("normalizer").asText()));
-    }
-    field.path("properties").forEach(child -> collectFieldAnalyzers(child, prefixes));
-    field.path("fields").forEach(child -> collectFieldAnalyzers(child, prefixes));
+  /** Returns the key prefix of the analyzer or normalizer that indexes {@code field}, or null. */
+  private static @Nullable String findAnalyzerPrefix(FieldMapping field) {
+    return switch (field.type()) {
+      case TEXT ->
+          formatPrefix(
+              "analyzer", Objects.requireNonNullElse(field.findString("analyzer"), "default"));
+      case KEYWORD -> {
+        String normalizer = field.findString("normalizer");
+        yield normalizer == null ? null : formatPrefix("normalizer", normalizer);
+      }
+      case LONG,
+          INTEGER,
+          SHORT,
+          BYTE,
+          DOUBLE,
+          FLOAT,
+          HALF_FLOAT,
+          BOOLEAN,
+          DATE,
+          IP,
+          BINARY,
+          GEO_POINT,
+          OBJECT,
+          NESTED,
+          ALIAS,
+          KNN_VECTOR ->
+          null;
+    };
   }
 
   private static String formatPrefix(String kind, String name) {

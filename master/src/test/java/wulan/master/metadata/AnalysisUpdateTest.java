@@ -13,6 +13,7 @@ class AnalysisUpdateTest {
   @CsvSource({
     "text, analyzer, filter",
     "text, analyzer, char_filter",
+    "search_as_you_type, analyzer, filter",
     "keyword, normalizer, filter"
   })
   void refusesAChangeOfAComponentThatAStringLists(String type, String chainKind, String kind) {
