@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import wulan.api.write.WriteItem;
+import wulan.engineapi.store.ShardStore.Fault;
 import wulan.replication.ShardFixture.Reply;
 import wulan.replication.protocol.MaintenanceRequest;
 import wulan.replication.protocol.MaintenanceResponse;
@@ -183,6 +184,23 @@ final class FileCopyTest {
     fixture.assertConverges(List.of(first, second));
     assertThat(second.searchDocument("sold")).isNull();
     assertThat(recovery.countFileBytes()).isBetween((long) STORE_BYTES, STORE_BYTES + 100_000L);
+  }
+
+  @Test
+  void oldFilesAreKeptIfThePrimaryHasCorruptionThatNothingHasRead() {
+    fallBehindATombstone(second);
+    SimulatedDisk disk = second.machine.getDisk();
+    disk.setCapacity(disk.getUsedBytes() + STORE_BYTES / 2);
+    first.getStore().setLatentFault(new Fault("a value", Fault.Kind.CORRUPT_RECORDS));
+
+    second.startNode();
+    fixture.runForMillis(30_000);
+
+    assertThat(recovery.countFileBytes()).isZero();
+    assertThat(disk.getUsedBytes()).isGreaterThan(STORE_BYTES);
+    first.getStore().setLatentFault(null);
+    first.getStore().setFault(null);
+    fixture.assertConverges(List.of(first, second));
   }
 
   @Test

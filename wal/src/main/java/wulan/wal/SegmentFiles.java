@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -116,11 +117,14 @@ final class SegmentFiles {
   }
 
   /**
-   * Drops the segments before {@code firstRetainedSegment} and leaves a spare. One caller at a
-   * time.
+   * Drops the segments before the last of {@code retainedSegments} that are not among them, and
+   * leaves a spare. One caller at a time.
    */
-  void recycleSegments(long firstRetainedSegment) throws IOException {
-    for (Map.Entry<Long, DiskFile> entry : segments.headMap(firstRetainedSegment).entrySet()) {
+  void recycleSegments(NavigableSet<Long> retainedSegments) throws IOException {
+    for (Map.Entry<Long, DiskFile> entry : segments.headMap(retainedSegments.last()).entrySet()) {
+      if (retainedSegments.contains(entry.getKey())) {
+        continue;
+      }
       long size = entry.getValue().getSize();
       String spareName = hasSpare() ? NEXT_SPARE_NAME : SPARE_NAME;
       if (size >= segmentBytes && size <= 2L * segmentBytes && !hasFile(spareName)) {

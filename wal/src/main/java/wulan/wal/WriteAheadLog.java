@@ -6,7 +6,9 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.OptionalLong;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -73,6 +75,9 @@ public final class WriteAheadLog {
   private final ReplayedEnd replayedEnd;
   private final Deque<Waiter> waiters = new ArrayDeque<>();
 
+  /** The segments that have not been released, including that of {@link #nextGroupPosition}. */
+  private final NavigableSet<Long> retainedSegments = new TreeSet<>();
+
   /** Where the group after the one being written starts, and where its predecessor ends. */
   private long nextGroupPosition;
 
@@ -84,7 +89,6 @@ public final class WriteAheadLog {
   private @Nullable Cancellable sealTimer;
   private boolean sealDue;
   private long sealTimerNanos;
-  private long firstRetainedSegment;
   private boolean frozen;
   private boolean recycling;
   private boolean recyclingRequested;
@@ -125,7 +129,8 @@ public final class WriteAheadLog {
             segments.isEmpty() ? 0 : segments.lastKey(), Positions.getSegment(durablePosition));
     nextGroupPosition = Positions.encodePosition(lastSegment + 1, 0);
     replayedEnd = new ReplayedEnd(logId, lastSegment + 1, durablePosition);
-    firstRetainedSegment = segments.isEmpty() ? 1 : segments.firstKey();
+    retainedSegments.addAll(segments.keySet());
+    retainedSegments.add(lastSegment + 1);
     scheduler.executeTask(this::recycleSegments);
   }
 
@@ -223,13 +228,14 @@ public final class WriteAheadLog {
   }
 
   /**
-   * Releases whole segments before {@code position}, except the one with the last durable record.
-   * Released records can still be replayed after a crash.
+   * Releases the whole segments from that of {@code start} to {@code end}, except the one with the
+   * last durable record. Released records can still be replayed after a crash. If earlier segments
+   * remain, a replay reports the range to {@link Visitor#onCorruption}.
    */
-  public void releaseBefore(long position) {
-    long segment = Positions.getSegment(Math.min(position, durablePosition));
-    if (segment > firstRetainedSegment) {
-      firstRetainedSegment = segment;
+  public void releaseRange(long start, long end) {
+    long endSegment = Positions.getSegment(Math.min(end, durablePosition));
+    if (retainedSegments.removeIf(
+        segment -> segment >= Positions.getSegment(start) && segment < endSegment)) {
       recycleSegments();
     }
   }
@@ -252,22 +258,30 @@ public final class WriteAheadLog {
 
   /** Returns the start of the oldest segment that has not been released. */
   public long getStartPosition() {
-    return Positions.encodePosition(firstRetainedSegment, 0);
+    return Positions.encodePosition(retainedSegments.first(), 0);
   }
 
-  /** Returns the end of the oldest segment that has not been released. */
-  public long getOldestSegmentEnd() {
-    return Positions.encodePosition(firstRetainedSegment + 1, 0);
+  /**
+   * Returns the start of the unreleased segment that follows the oldest one at or after {@code
+   * start}.
+   */
+  public long findOldestSegmentEnd(long start) {
+    long segment =
+        retainedSegments.tailSet(Positions.getSegment(start)).stream()
+            .skip(1)
+            .findFirst()
+            .orElse(retainedSegments.last() + 1);
+    return Positions.encodePosition(segment, 0);
   }
 
   /** Returns the number of segments that have not been released, including the current one. */
   public int getSegmentCount() {
-    return (int) (Positions.getSegment(nextGroupPosition) - firstRetainedSegment + 1);
+    return retainedSegments.size();
   }
 
   /** Returns the number of unreleased segments that end before {@code position}. */
   public int countSegmentsBefore(long position) {
-    return (int) Math.max(0, Positions.getSegment(position) - firstRetainedSegment);
+    return retainedSegments.headSet(Positions.getSegment(position)).size();
   }
 
   /** Returns the bytes that are appended but not yet durable. */
@@ -320,6 +334,7 @@ public final class WriteAheadLog {
         Positions.getOffset(sealedEndPosition) < segmentBytes
             ? sealedEndPosition
             : Positions.encodePosition(Positions.getSegment(sealedEndPosition) + 1, 0);
+    retainedSegments.add(Positions.getSegment(nextGroupPosition));
     syncStartNanos = scheduler.getNanos();
     writeGroup(group);
   }
@@ -395,10 +410,10 @@ public final class WriteAheadLog {
       return;
     }
     recycling = true;
-    long retainedSegment = firstRetainedSegment;
+    NavigableSet<Long> retained = new TreeSet<>(retainedSegments);
     backgroundExecutor.submitTask(
         () -> {
-          files.recycleSegments(retainedSegment);
+          files.recycleSegments(retained);
           if (endPending) {
             // Allocates the file before a later start needs it on a full disk.
             endFile.storeEnd(replayedEnd);

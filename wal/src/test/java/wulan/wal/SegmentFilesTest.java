@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import wulan.runtime.disk.Disk;
@@ -34,8 +36,9 @@ class SegmentFilesTest {
     for (long segment = 1; segment <= 3; segment++) {
       files.openSegment(segment);
     }
-    assertThatThrownBy(() -> files.recycleSegments(2)).hasMessage("injected");
-    files.recycleSegments(3);
+    assertThatThrownBy(() -> files.recycleSegments(new TreeSet<>(List.of(2L))))
+        .hasMessage("injected");
+    files.recycleSegments(new TreeSet<>(List.of(3L)));
     assertThat(disk.listFiles()).containsExactly("segment-0000000003", "spare");
   }
 
@@ -43,14 +46,14 @@ class SegmentFilesTest {
   @Test
   void reusesReleasedSegmentsInsteadOfWritingZeros() throws IOException {
     SegmentFiles files = new SegmentFiles(new SimulatedDisk().getRoot(), SEGMENT_BYTES);
-    files.recycleSegments(1);
+    files.recycleSegments(new TreeSet<>(List.of(1L)));
     int reusedCount = 0;
     for (long segment = 1; segment <= 20; segment++) {
       DiskFile file = files.openSegment(segment);
       reusedCount += file.readBytes(0, 1)[0];
       file.writeBytes(0, ByteBuffer.wrap(new byte[] {1}));
-      files.recycleSegments(segment - 2);
-      files.recycleSegments(segment - 1);
+      files.recycleSegments(new TreeSet<>(List.of(segment - 2)));
+      files.recycleSegments(new TreeSet<>(List.of(segment - 1)));
     }
 
     assertThat(reusedCount).isEqualTo(16);

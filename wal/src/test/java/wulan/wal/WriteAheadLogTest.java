@@ -100,7 +100,7 @@ class WriteAheadLogTest {
       log.awaitDurable(() -> durable.put(position, record));
       if (durable.size() > 20) {
         durable.remove(durable.firstKey());
-        log.releaseBefore(durable.firstKey());
+        log.releaseRange(0, durable.firstKey());
       }
       simulation.runFor(random.nextLong(Nanos.ofMillis(1)));
     }
@@ -407,7 +407,7 @@ class WriteAheadLogTest {
   void boundsFileCountWhenSegmentsAreReleased() throws IOException {
     WriteAheadLog log = openLog();
     for (int i = 0; i < 200; i++) {
-      log.releaseBefore(appendDurably(log, new byte[5_000]));
+      log.releaseRange(0, appendDurably(log, new byte[5_000]));
     }
     simulation.runFor(TIMEOUT_NANOS);
     assertThat(machine.getDisk().getRoot().openDirectory("wal").listFiles())

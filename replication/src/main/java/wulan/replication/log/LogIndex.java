@@ -1,8 +1,10 @@
 package wulan.replication.log;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +13,28 @@ import org.jspecify.annotations.Nullable;
  * request IDs. Replay and live appends change it through the same methods.
  */
 final class LogIndex {
+  /** Contiguous entries, from {@code firstSeqNo} on, that precede a corrupt range of the WAL. */
+  record Fragment(long firstSeqNo, long[] positions, TermHistory terms, long commitPoint) {
+    boolean hasEntry(long seqNo, long term) {
+      return covers(seqNo) && terms.getTerm(seqNo) == term;
+    }
+
+    /** Returns whether it has the operation that follows a commit of the same history. */
+    boolean continuesCommit(long commitSeqNo, TermHistory commitTerms) {
+      long commitTerm = commitTerms.getTerm(commitSeqNo);
+      return covers(commitSeqNo + 1)
+          && terms.getTerm(commitSeqNo + 1) >= commitTerm
+          && (!covers(commitSeqNo) || hasEntry(commitSeqNo, commitTerm));
+    }
+
+    private boolean covers(long seqNo) {
+      return seqNo >= firstSeqNo && seqNo < firstSeqNo + positions.length;
+    }
+  }
+
+  /** The term, the sequence number and the WAL position of an entry. */
+  record EntryLocation(long term, long seqNo, long position) {}
+
   final LongWindow positions = new LongWindow();
   final RequestTable requests;
 
@@ -19,6 +43,12 @@ final class LogIndex {
    * A later append or truncation clears them.
    */
   final List<LogEntry> discardedEntries = new ArrayList<>();
+
+  /** The replayed entries before each gap, oldest first, until a commit is attached. */
+  final List<Fragment> fragments = new ArrayList<>();
+
+  /** The last of the intact entries that a gap separates from this damaged log, or null. */
+  @Nullable EntryLocation lastDetachedEntry;
 
   TermHistory terms = TermHistory.EMPTY;
   long commitPoint = -1;
@@ -139,6 +169,36 @@ final class LogIndex {
     lastRewrittenSeqNo = -1;
   }
 
+  /** Saves the entries of a damaged log, before it restarts with those after the corrupt range. */
+  void saveFragment() {
+    if (damaged && getLastSeqNo() >= positions.getStart()) {
+      fragments.add(new Fragment(positions.getStart(), positions.copyValues(), terms, commitPoint));
+    }
+  }
+
+  /** Replaces the entries by the latest fragment that {@code filter} accepts, if there is one. */
+  void restoreFragment(Predicate<Fragment> filter) {
+    for (Fragment fragment : fragments.reversed()) {
+      if (filter.test(fragment)) {
+        restartAt(fragment.firstSeqNo + fragment.positions.length);
+        positions.restartAt(fragment.firstSeqNo);
+        Arrays.stream(fragment.positions).forEach(positions::addValue);
+        terms = fragment.terms;
+        commitPoint = fragment.commitPoint;
+        return;
+      }
+    }
+  }
+
+  /** Records the last entry as detached. The caller then forgets the entries after a gap. */
+  void detachLastEntry() {
+    if (lastDetachedEntry == null && getLastSeqNo() >= positions.getStart()) {
+      lastDetachedEntry =
+          new EntryLocation(
+              terms.getTerm(getLastSeqNo()), getLastSeqNo(), positions.getLastValue());
+    }
+  }
+
   /** Returns whether an operation is neither in the log nor in a commit at {@code commitSeqNo}. */
   boolean lacksEntriesAfter(long commitSeqNo) {
     return positions.getStart() > commitSeqNo + 1
@@ -160,11 +220,19 @@ final class LogIndex {
         .anyMatch(seqNo -> findTerm(seqNo) != 0 && findTerm(seqNo) != commitTerms.getTerm(seqNo));
   }
 
-  /** Joins the entries to the commit of the store; a gap between the two is damage. */
+  /**
+   * Joins the entries to the commit of the store. A gap between the two is damage, and the log then
+   * has the entries between the commit and the gap.
+   */
   void attachCommit(long commitSeqNo, TermHistory commitTerms) {
     damaged |= lacksEntriesAfter(commitSeqNo);
     recordedLastSeqNo = -1;
     replayedSummary = null;
+    if (positions.getStart() > commitSeqNo + 1) {
+      detachLastEntry();
+      restoreFragment(fragment -> fragment.continuesCommit(commitSeqNo, commitTerms));
+    }
+    fragments.clear();
     if (positions.getStart() > commitSeqNo + 1 || getLastSeqNo() < commitSeqNo) {
       restartAt(commitSeqNo + 1);
     }

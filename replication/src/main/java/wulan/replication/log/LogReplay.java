@@ -70,7 +70,7 @@ final class LogReplay implements WriteAheadLog.Visitor {
       case WalRecord.Checkpoint checkpoint -> {
         checkpoint.logs().forEach(this::replaySummary);
         if (checkpoint.releasedPosition() != WalRecord.Checkpoint.NO_RELEASE) {
-          releasedPosition = checkpoint.releasedPosition();
+          replayRelease(checkpoint);
         }
       }
     }
@@ -90,7 +90,6 @@ final class LogReplay implements WriteAheadLog.Visitor {
 
   @Override
   public void onCorruption(long start, long end) {
-    LOG.error("the WAL is corrupt from position {} to {}", start, end);
     corruptRanges.add(new BootListFile.Range(start, end));
     indexes.values().forEach(LogIndex::recordCorruption);
   }
@@ -112,6 +111,12 @@ final class LogReplay implements WriteAheadLog.Visitor {
           Positions.getSegment(startPosition));
       corruptRanges.add(new BootListFile.Range(releasedPosition, startPosition));
     }
+  }
+
+  void logCorruption() {
+    corruptRanges.forEach(
+        range ->
+            LOG.error("the WAL is corrupt from position {} to {}", range.start(), range.end()));
   }
 
   /**
@@ -141,7 +146,7 @@ final class LogReplay implements WriteAheadLog.Visitor {
 
   /**
    * A damaged log accepts no entries, so entries after a corrupt range prove the tail complete. The
-   * part before the range is kept only if it connects; otherwise the store must cover the gap.
+   * part before the range becomes a fragment unless it connects, and the store must cover the gap.
    */
   private void replayEntries(WalRecord.Entries record, long position) {
     LogIndex index = getIndex(record.shardId());
@@ -152,6 +157,7 @@ final class LogReplay implements WriteAheadLog.Visitor {
             ? first.seqNo() == nextSeqNo && index.terms.getTerm(nextSeqNo) == first.primaryTerm()
             : first.seqNo() >= index.positions.getStart() && first.seqNo() <= nextSeqNo;
     if (!connected) {
+      index.saveFragment();
       index.restartAt(first.seqNo());
     }
     index.damaged = false;
@@ -179,6 +185,8 @@ final class LogReplay implements WriteAheadLog.Visitor {
       index.moveEntries(rewritten.positions);
       index.commitPoint = Math.max(index.commitPoint, batch.commitPoint());
     } else {
+      index.saveFragment();
+      rewritten.fragments.addAll(index.fragments);
       rewritten.recordRewrite(rewritten.positions);
       rewritten.flushedSeqNo = index.flushedSeqNo;
       rewritten.replayedSummary = index.replayedSummary;
@@ -198,12 +206,29 @@ final class LogReplay implements WriteAheadLog.Visitor {
    */
   private void replayRepair(WalRecord.Repair repair) {
     LogIndex index = getIndex(repair.shardId());
+    if (index.positions.getStart() > repair.lastSeqNo()) {
+      index.restoreFragment(fragment -> fragment.hasEntry(repair.lastSeqNo(), repair.lastTerm()));
+    }
+    index.fragments.clear();
     replayTruncation(index, repair.lastSeqNo());
     index.flushedSeqNo = -1;
     index.damaged &=
         repair.lastTerm() != 0
             && index.getLastSeqNo() == repair.lastSeqNo()
             && index.terms.getTerm(repair.lastSeqNo()) != repair.lastTerm();
+  }
+
+  /**
+   * A release summarizes every log that exists, so a gap in the released part hides no other one.
+   * Such a gap follows the segments that are held for a damaged log.
+   */
+  private void replayRelease(WalRecord.Checkpoint checkpoint) {
+    releasedPosition = checkpoint.releasedPosition();
+    if (corruptRanges.removeIf(range -> range.end() <= releasedPosition)) {
+      Set<ShardId> shardIds = new TreeSet<>();
+      checkpoint.logs().forEach(summary -> shardIds.add(summary.shardId()));
+      indexes.keySet().retainAll(shardIds);
+    }
   }
 
   private void replaySummary(WalRecord.Summary summary) {

@@ -45,6 +45,7 @@ public final class NodeLog {
     replay = new LogReplay(scheduler.getNanos(), requestTableSize);
     wal = new WriteAheadLog(runtime, segmentBytes, replay);
     replay.checkStartPosition(wal.getStartPosition());
+    replay.logCorruption();
     replay.checkReadFailure(stores);
     wal.recordReplayedEnd();
     replayedShards = new TreeSet<>(replay.getIndexes().keySet());
@@ -112,14 +113,20 @@ public final class NodeLog {
     return segments.cardinality();
   }
 
-  /** Releases the oldest segment, which no copy may need for its own restart. */
-  public void releaseOldestSegment(Runnable onReleased) {
+  /**
+   * Releases the oldest segment at or after {@code start}, which no copy may need for its own
+   * restart. A log with unflushed entries before that segment must have all of them before {@code
+   * start}.
+   */
+  public void releaseOldestSegment(long start, Runnable onReleased) {
     if (releasing) {
       return;
     }
     releasing = true;
-    long position = wal.getOldestSegmentEnd();
-    logs.values().forEach(log -> log.forgetBefore(position));
+    long position = wal.findOldestSegmentEnd(start);
+    logs.values().stream()
+        .filter(log -> !log.isUnflushedBefore(position))
+        .forEach(log -> log.forgetBefore(position));
     appendRecord(
         new WalRecord.Checkpoint(
             logs.values().stream()
@@ -130,7 +137,7 @@ public final class NodeLog {
     wal.awaitDurable(
         () -> {
           releasing = false;
-          wal.releaseBefore(position);
+          wal.releaseRange(start, position);
           onReleased.run();
         });
   }

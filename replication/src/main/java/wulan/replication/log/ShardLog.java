@@ -50,6 +50,9 @@ public final class ShardLog {
   /** The generation in which a rewrite has found a corrupt record, or -1. */
   private long corruptGeneration = -1;
 
+  /** The first entry of the last record that a read has found corrupt. Written in a pool. */
+  private volatile long corruptSeqNo;
+
   /** The flushed sequence number at which a rewrite last exceeded its limit. */
   private long oversizedAfterSeqNo = Long.MIN_VALUE;
 
@@ -71,7 +74,10 @@ public final class ShardLog {
     boolean diverged = index.divergesFrom(commitSeqNo, commitTerms);
     if (diverged) {
       nodeLog.appendRecord(new WalRecord.Reset(shardId));
-      markDamaged();
+      index.restartAt(0);
+      index.fragments.clear();
+      index.damaged = true;
+      discardCache();
     }
     long previousLastSeqNo = getLastSeqNo();
     boolean unrecorded = commitSeqNo > Math.max(previousLastSeqNo, index.flushedSeqNo);
@@ -105,6 +111,28 @@ public final class ShardLog {
   /** Returns the term of the last entry, or 0 if there is none. */
   public long getLastTerm() {
     return index.terms.getTerm(getLastSeqNo());
+  }
+
+  /** Returns whether the WAL has intact entries that a gap separates from this damaged log. */
+  public boolean hasDetachedEntries() {
+    return index.lastDetachedEntry != null;
+  }
+
+  /** Like {@link #getLastSeqNo}, but includes the detached entries. */
+  public long getLastStoredSeqNo() {
+    return index.lastDetachedEntry == null ? getLastSeqNo() : index.lastDetachedEntry.seqNo();
+  }
+
+  /** Like {@link #getLastTerm}, but includes the detached entries. */
+  public long getLastStoredTerm() {
+    return index.lastDetachedEntry == null ? getLastTerm() : index.lastDetachedEntry.term();
+  }
+
+  /** Returns the highest position of an entry, detached or not, that the store lacks, or -1. */
+  public long findLastUnflushedPosition() {
+    return Math.max(
+        index.lastDetachedEntry == null ? -1 : index.lastDetachedEntry.position(),
+        index.flushedSeqNo < getLastSeqNo() ? index.positions.getLastValue() : -1);
   }
 
   /** Returns the approximate size of all entries that this process has appended. */
@@ -228,17 +256,22 @@ public final class ShardLog {
     generation++;
   }
 
-  /** Forgets all entries after one was found corrupt. Follow it with {@link #attachCommit}. */
+  /** Ends the log before the entry that was found corrupt. Follow it with {@link #attachCommit}. */
   public void markDamaged() {
-    index.restartAt(0);
+    index.detachLastEntry();
+    index.truncateAfter(corruptSeqNo - 1);
     index.damaged = true;
     discardCache();
   }
 
-  /** Accepts a damaged log as it is. The copy must no longer count as holding what it lost. */
+  /**
+   * Accepts a damaged log as it is, and discards for good what follows its end: the detached
+   * entries, and those of a segment that returns. The caller has the evidence for that.
+   */
   public void repairLog() {
     nodeLog.appendRecord(new WalRecord.Repair(shardId, getLastSeqNo(), getLastTerm()));
     index.discardedEntries.clear();
+    index.lastDetachedEntry = null;
     index.damaged = false;
     appendSummary();
   }
@@ -250,6 +283,8 @@ public final class ShardLog {
     index.restartAt(0);
     index.flushedSeqNo = -1;
     index.replayedSummary = null;
+    index.fragments.clear();
+    index.lastDetachedEntry = null;
     index.discardedEntries.clear();
     index.damaged = false;
     discardCache();
@@ -286,6 +321,7 @@ public final class ShardLog {
       try {
         return readFromWal(firstSeqNo, positions);
       } catch (CorruptDataException exception) {
+        corruptSeqNo = firstSeqNo;
         throw new WulanException(500, CORRUPT_LOG, exception.toString());
       }
     };
@@ -443,7 +479,16 @@ public final class ShardLog {
     while (entries.size() < positions.length && bytes < BATCH_BYTES) {
       int previousSize = entries.size();
       long position = positions[previousSize];
-      for (LogEntry entry : readRecordEntries(position)) {
+      List<LogEntry> recordEntries;
+      try {
+        recordEntries = readRecordEntries(position);
+      } catch (CorruptDataException exception) {
+        if (entries.isEmpty()) {
+          throw exception;
+        }
+        break; // The next read starts at the corrupt record, and so identifies it.
+      }
+      for (LogEntry entry : recordEntries) {
         // A record can end with entries that were truncated later, and have another position.
         if (entries.size() < positions.length
             && positions[entries.size()] == position

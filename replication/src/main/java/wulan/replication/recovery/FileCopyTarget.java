@@ -15,6 +15,7 @@ import wulan.engineapi.store.StoreFile;
 import wulan.replication.ReplicationContext;
 import wulan.replication.group.StreamMessage;
 import wulan.replication.log.ShardLog;
+import wulan.replication.store.FileRetention;
 import wulan.replication.store.StoreFailures;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
@@ -28,7 +29,8 @@ import wulan.runtime.network.ByteChunk;
 /**
  * Replaces a closed store by a commit of the primary, once it has a slot and the disk space. Files
  * that are already present, whole or in part, are not sent again. The caller has the evidence that
- * the old store may be discarded. Data loop only.
+ * the verified new files may replace the old store. To delete it before they have arrived takes the
+ * evidence of {@link FileRetention#mayDiscardFiles}. Data loop only.
  */
 public final class FileCopyTarget extends RecoveryTarget {
   /** Chunks are requested ahead, so that the source's reads overlap the local writes. */
@@ -38,6 +40,11 @@ public final class FileCopyTarget extends RecoveryTarget {
 
   /** Chunks grow while they arrive within this time, which is far below the timeout of a call. */
   private static final long FAST_REPLY_NANOS = Nanos.ofMillis(500);
+
+  private static final long EVIDENCE_POLL_NANOS = Nanos.ofMillis(100);
+
+  /** After this many polls without evidence, the attempt leaves its slots to other file copies. */
+  private static final int MAX_EVIDENCE_POLL_COUNT = 50;
 
   private static final class Transfer {
     final StoreFile file;
@@ -58,6 +65,7 @@ public final class FileCopyTarget extends RecoveryTarget {
   private record Plan(List<Remainder> remainders, long oldStoreBytes, Disk.Usage usage) {}
 
   private final ShardLog log;
+  private final FileRetention retention;
   private final Deque<Remainder> remainders = new ArrayDeque<>();
   private final Deque<Transfer> transfers = new ArrayDeque<>();
   private Cancellable slot = () -> {};
@@ -73,11 +81,13 @@ public final class FileCopyTarget extends RecoveryTarget {
   public FileCopyTarget(
       ReplicationContext context,
       ShardLog log,
+      FileRetention retention,
       NodeIdentity source,
       StreamMessage.Header header,
       Consumer<Outcome> onEnd) {
     super(context, source, header, onEnd);
     this.log = log;
+    this.retention = retention;
   }
 
   @Override
@@ -148,7 +158,7 @@ public final class FileCopyTarget extends RecoveryTarget {
       remainders.addAll(plan.remainders);
       requestChunks();
     } else if (plan.oldStoreBytes > 0 && totalBytes <= availableBytes + plan.oldStoreBytes) {
-      discardOldStore();
+      awaitEvidence(0);
     } else {
       WulanException refusal =
           StoreFailures.createRefusal(
@@ -159,6 +169,23 @@ public final class FileCopyTarget extends RecoveryTarget {
           context.fileCopies.getReservedBytes() > 0
               ? new Interrupted(refusal)
               : new StoreFailed(refusal));
+    }
+  }
+
+  /** The primary verifies its files first, because the old ones can have what is corrupt there. */
+  private void awaitEvidence(int pollCount) {
+    if (isEnding()) {
+      return;
+    }
+    if (retention.mayDiscardFiles(true)) {
+      discardOldStore();
+    } else if (pollCount < MAX_EVIDENCE_POLL_COUNT) {
+      context.scheduler.scheduleTask(EVIDENCE_POLL_NANOS, () -> awaitEvidence(pollCount + 1));
+    } else {
+      abortRecovery(
+          StoreFailures.createRefusal(
+              "the target keeps its files, beside which the new ones do not fit, until the primary"
+                  + " has verified that its own are intact"));
     }
   }
 

@@ -158,7 +158,7 @@ public final class RecoverySource {
 
   /**
    * An assigned copy deletes its files before it receives new ones, so the primary's files are
-   * verified first, once for each allocation.
+   * verified first, once for each time that the copy is out of sync.
    */
   public void fetchHistory(
       NodeId senderId, RecoveryMessages.FetchHistory request, Callback<CommittedHistory> reply) {
@@ -246,6 +246,7 @@ public final class RecoverySource {
     for (ReplicaProgress replica : group.inSync.getReplicas()) {
       if (replica.isRequiredForCommit()) {
         replica.backpressure.resetProgress();
+        verifiedAllocationIds.remove(replica.allocationId);
       } else {
         replica.backpressure.recordTick(findReachedSeqNo(replica), group.log.getLastSeqNo());
       }

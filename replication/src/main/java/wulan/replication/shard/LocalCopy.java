@@ -87,8 +87,8 @@ public final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy
     this.log = context.nodeLog.getLog(shardId);
     this.searchGate = new SearchGate(shardId, this, waiters);
     this.removedCopies = new RemovedCopies(context.removalAcknowledgements);
-    this.lifecycle = new StoreLifecycle(context, shardId, log, failures, this);
     this.retention = new FileRetention(context, shardId, log, this::reconcileState);
+    this.lifecycle = new StoreLifecycle(context, shardId, log, failures, retention, this);
     this.closedStore =
         new ClosedStoreReconciler(
             context,
@@ -251,8 +251,8 @@ public final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy
             assignment == null ? 0 : assignment.allocationId(),
             routing.primaryTerm(),
             status,
-            log.getLastTerm(),
-            log.getLastSeqNo());
+            log.getLastStoredTerm(),
+            log.getLastStoredSeqNo());
   }
 
   /** {@code storeStats} is null if the store is not open. */
@@ -426,7 +426,8 @@ public final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy
 
   private void assumeRole(ClusterState state, ShardCopy copy, StoreDriver driver) {
     if (log.isDamaged()) {
-      if (copy.isInSync() && !isVerified(copy) && !isUnwritten(copy)) {
+      // A verified copy with a damaged log is new, or an operator has promoted it.
+      if (!(copy.isInSync() ? isVerified(copy) || isUnwritten(copy) : retention.mayRepairLog())) {
         owner.scheduleReports();
         return;
       }

@@ -124,15 +124,15 @@ public final class FileRetention {
       fetchHistory(state, primary, routing);
       return false;
     }
-    long lastSeqNo = log.getLastSeqNo();
-    if (!commitReadable) {
+    long lastSeqNo = log.getLastStoredSeqNo();
+    if (!commitReadable || log.hasDetachedEntries()) {
       // Two logs with the same term at a sequence number are equal up to it.
       return recordDecision(
           routing,
-          routing.isInOneHistory(log.getLastTerm(), routing.primaryTerm())
+          routing.isInOneHistory(log.getLastStoredTerm(), routing.primaryTerm())
               || (lastSeqNo >= 0
                   && lastSeqNo <= known.commitPoint()
-                  && known.terms().getTerm(lastSeqNo) == log.getLastTerm()));
+                  && known.terms().getTerm(lastSeqNo) == log.getLastStoredTerm()));
     }
     long matchPoint = log.getTerms().findMatchPoint(known.terms(), lastSeqNo);
     if (matchPoint > known.commitPoint()) {
@@ -142,8 +142,18 @@ public final class FileRetention {
     return mayDiscardAfter(matchPoint, known.terms());
   }
 
+  /**
+   * Returns whether the damaged log of a copy that is out of sync may be repaired, which discards
+   * all that follows its first gap. Without a primary, no other copy is known to have that.
+   */
+  public boolean mayRepairLog() {
+    return log.hasDetachedEntries()
+        ? mayDiscardFiles(false)
+        : getRouting().findActivePrimary(context.clusterView.getState()) != null;
+  }
+
   private boolean recordDecision(ShardRouting routing, boolean contained) {
-    if (contained || routing.mayDiscardFiles(context.identity.id(), log.getLastTerm())) {
+    if (contained || routing.mayDiscardFiles(context.identity.id(), log.getLastStoredTerm())) {
       retainedInTerm = 0;
       return true;
     }
@@ -154,8 +164,8 @@ public final class FileRetention {
               + " writes that the primary of term {} lacks, so they are kept; see"
               + " GET /_cluster/allocation/explain",
           shardId,
-          log.getLastSeqNo(),
-          log.getLastTerm(),
+          log.getLastStoredSeqNo(),
+          log.getLastStoredTerm(),
           routing.primaryTerm());
     }
     return false;

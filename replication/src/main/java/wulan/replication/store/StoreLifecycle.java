@@ -101,6 +101,7 @@ public final class StoreLifecycle {
   private final ShardId shardId;
   private final ShardLog log;
   private final StoreFailureState failures;
+  private final FileRetention retention;
   private final Listener listener;
   private State state = new Closed(null);
   private CopyStats.@Nullable Recovery lastRecovery;
@@ -127,11 +128,13 @@ public final class StoreLifecycle {
       ShardId shardId,
       ShardLog log,
       StoreFailureState failures,
+      FileRetention retention,
       Listener listener) {
     this.context = context;
     this.shardId = shardId;
     this.log = log;
     this.failures = failures;
+    this.retention = retention;
     this.listener = listener;
   }
 
@@ -437,7 +440,8 @@ public final class StoreLifecycle {
   private void copyFiles(NodeIdentity source, Header header) {
     mayHaveReceivedFiles = true;
     startRecovery(
-        new FileCopyTarget(context, log, source, header, end -> endRecovery(source, header, end)));
+        new FileCopyTarget(
+            context, log, retention, source, header, end -> endRecovery(source, header, end)));
   }
 
   private void startRecovery(RecoveryTarget target) {

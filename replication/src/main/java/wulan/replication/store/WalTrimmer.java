@@ -10,6 +10,7 @@ import wulan.replication.log.ShardLog;
 import wulan.replication.protocol.CopyStats;
 import wulan.replication.shard.LocalCopy;
 import wulan.replication.shard.Primary;
+import wulan.wal.Positions;
 import wulan.wal.WriteAheadLog;
 
 /**
@@ -71,21 +72,24 @@ public final class WalTrimmer {
     boolean floodStage = context.diskMonitor.isAtFloodStage();
     int retainedCount =
         floodStage ? FLOOD_STAGE_SEGMENT_COUNT : context.options.retainedSegmentCount();
-    int excessCount = wal.getSegmentCount() - retainedCount;
+    long heldEnd = findHeldEnd();
+    int segmentCount = wal.getSegmentCount() - wal.countSegmentsBefore(heldEnd);
+    int excessCount = segmentCount - retainedCount;
     if (excessCount <= 0) {
       return;
     }
     // Committing all copies at once would delay requests, so they take turns while the WAL allows.
     int commitQuota = excessCount * excessCount;
-    boolean leasesApply = !floodStage && wal.getSegmentCount() <= MAX_LEASED_FACTOR * retainedCount;
-    long position = wal.getOldestSegmentEnd();
+    boolean leasesApply = !floodStage && segmentCount <= MAX_LEASED_FACTOR * retainedCount;
+    long position = wal.findOldestSegmentEnd(heldEnd);
     // A rewrite cannot free what earlier ones fill, or a long one would make the next due at once.
     int reclaimableCount = excessCount - context.nodeLog.countRewriteSegments();
     boolean pinned = false;
     for (LocalCopy copy : copies) {
       Primary primary = copy.getPrimary();
       pinned |= leasesApply && primary != null && primary.recoveries.retainsLogBefore(position);
-      if (!needsLogBefore(copy, position)) {
+      // Files that are not assigned keep their log too, because it can hold acknowledged writes.
+      if (holdsSegments(copy) || !copy.log.isUnflushedBefore(position)) {
         continue;
       }
       pinned = true;
@@ -98,14 +102,27 @@ public final class WalTrimmer {
       }
     }
     if (!pinned) {
-      context.nodeLog.releaseOldestSegment(this::trimWal);
+      context.nodeLog.releaseOldestSegment(heldEnd, this::trimWal);
     }
   }
 
-  /** Files that are not assigned keep their log too, because it can hold acknowledged writes. */
-  private static boolean needsLogBefore(LocalCopy copy, long position) {
-    return copy.log.isUnflushedBefore(position)
-        && (copy.getAssignment() != null || copy.log.isRewritable());
+  /** Returns whether the entries of {@code copy} can be neither committed nor rewritten. */
+  private static boolean holdsSegments(LocalCopy copy) {
+    return copy.log.isDamaged() || (copy.getStore() == null && !copy.log.isRewritable());
+  }
+
+  /**
+   * Returns the end of the segments that stay until the damaged logs are repaired or discarded, or
+   * 0. The later segments are released without them.
+   */
+  private long findHeldEnd() {
+    long position =
+        copies.stream()
+            .filter(WalTrimmer::holdsSegments)
+            .mapToLong(copy -> copy.log.findLastUnflushedPosition())
+            .max()
+            .orElse(-1);
+    return position < 0 ? 0 : Positions.encodePosition(Positions.getSegment(position) + 1, 0);
   }
 
   /** Moves the entries that no commit will take soon to the head of the WAL. */

@@ -83,10 +83,10 @@ class LogRewriteTest {
       simulation.runUntil(() -> nodeLog.getWal().getPendingBytes() == 0, Nanos.ofSeconds(10));
     }
     log.evictThrough(log.getLastSeqNo());
-    if (log.isUnflushedBefore(nodeLog.getWal().getOldestSegmentEnd())) {
+    if (log.isUnflushedBefore(nodeLog.getWal().findOldestSegmentEnd(0))) {
       log.rewriteUnflushed(Long.MAX_VALUE, executor);
     } else if (nodeLog.getWal().getSegmentCount() > 2) {
-      nodeLog.releaseOldestSegment(() -> releasedSegmentCount++);
+      nodeLog.releaseOldestSegment(0, () -> releasedSegmentCount++);
     }
     simulation.runFor(Nanos.ofMillis(1));
   }

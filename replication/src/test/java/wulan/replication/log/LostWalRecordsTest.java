@@ -206,7 +206,7 @@ final class LostWalRecordsTest {
   }
 
   private void releaseSegment() {
-    nodeLog.releaseOldestSegment(() -> {});
+    nodeLog.releaseOldestSegment(0, () -> {});
     syncGroup();
   }
 

@@ -78,6 +78,7 @@ public final class MemoryStore implements ShardStore {
   private int openReaderCount;
   private InjectedFailure failure = () -> {};
   private @Nullable Fault fault;
+  private @Nullable Fault latentFault;
   private @Nullable Operation lostDocument;
   private boolean mergedSinceCommit;
   private boolean writesFail;
@@ -419,9 +420,16 @@ public final class MemoryStore implements ShardStore {
         .toList();
   }
 
-  /** Files are encoded from memory when they are pinned, so they cannot be corrupt. */
+  /** Makes {@code newFault} a fault that only {@link #verifyFile} finds. */
+  public void setLatentFault(@Nullable Fault newFault) {
+    latentFault = newFault;
+  }
+
+  /** Files are encoded from memory when they are pinned, so only an injected fault is found. */
   @Override
-  public void verifyFile(String name) {}
+  public void verifyFile(String name) {
+    fault = latentFault != null ? latentFault : fault;
+  }
 
   @Override
   public @Nullable Fault findFault() {
