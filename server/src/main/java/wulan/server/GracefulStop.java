@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
 import wulan.coordinator.cluster.ClusterStats;
 import wulan.master.service.MasterService;
 import wulan.node.NodeServices;
+import wulan.rest.admin.ClusterWarnings;
 import wulan.rest.cluster.RestartRules;
 import wulan.rest.http.ActiveRequests;
 import wulan.runtime.Callback;
@@ -28,6 +29,7 @@ import wulan.runtime.network.Lane;
 import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
 import wulan.state.MasterClient;
+import wulan.state.lease.Grantor;
 import wulan.state.node.MarkShuttingDownRequest;
 import wulan.state.node.NodeInfo;
 import wulan.state.shard.ShardCopy;
@@ -89,8 +91,10 @@ record GracefulStop(
     long remainingNanos = awaitCatchUp(catchUpTimeoutNanos);
     releaseClients();
     // Another node can have joined meanwhile.
-    var _ = awaitCatchUp(remainingNanos);
+    remainingNanos = awaitCatchUp(remainingNanos);
     awaitStep("handing over primaries", startOnDataLoop(this::handOverPrimaries));
+    // A copy on a slow node rejoins only after the announcement of this stop.
+    var _ = awaitCatchUp(remainingNanos);
     MasterService masterService = services.getMasterService();
     boolean endsQuorum =
         masterService != null
@@ -172,15 +176,11 @@ record GracefulStop(
 
   /** A master that has recorded its shutdown is offline, but can still wait for the other stops. */
   static boolean isQuorumStopping(ClusterState state, NodeId localId) {
-    List<NodeId> masters =
-        state.nodes().values().stream()
-            .filter(NodeInfo::masterEligible)
-            .map(NodeInfo::getId)
-            .toList();
-    return !remainsQuorum(state, localId, masters)
+    List<NodeId> voters = ClusterWarnings.listVoters(state).stream().map(Grantor::id).toList();
+    return !remainsQuorum(state, localId, voters)
         && state.nodes().values().stream()
             .filter(node -> !node.getId().equals(localId))
-            .anyMatch(node -> node.masterEligible() && node.shuttingDown());
+            .anyMatch(node -> voters.contains(node.getId()) && node.shuttingDown());
   }
 
   /** A client repeats a request whose connection closes, so those that only wait are answered. */

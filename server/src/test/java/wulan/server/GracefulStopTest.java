@@ -8,6 +8,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
@@ -23,6 +24,9 @@ import wulan.runtime.network.NodeAddress;
 import wulan.state.ClusterState;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
+import wulan.state.lease.Grantor;
+import wulan.state.lease.GrantorGroup;
+import wulan.state.lease.GrantorTable;
 import wulan.state.node.NodeInfo;
 
 class GracefulStopTest {
@@ -74,10 +78,11 @@ class GracefulStopTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0,false", "1,false", "2,true"})
+  @CsvSource({"0,3,false", "1,3,false", "2,3,true", "2,1,false"})
   void dataNodeDetectsAnOfflineFollowerThatEndsTheQuorum(
-      int stoppedFollowerCount, boolean expected) {
+      int stoppedFollowerCount, int voterCount, boolean expected) {
     StateBuilder builder = new StateBuilder(ClusterState.EMPTY);
+    List<Grantor> voters = new ArrayList<>();
     for (int id = 1; id <= 4; id++) {
       NodeAddress address = new NodeAddress("node-" + id, 9700);
       boolean stopped = id <= stoppedFollowerCount;
@@ -92,7 +97,12 @@ class GracefulStopTest {
               !stopped,
               false);
       builder.applyChange(new StateChange.PutNode(stopped ? node.withShuttingDown() : node));
+      if (id <= 3 && id > 3 - voterCount) {
+        voters.add(Grantor.createGrantor(node.identity()));
+      }
     }
+    GrantorGroup group = new GrantorGroup(GrantorGroup.Kind.VOTERS, voters, 1, 0);
+    builder.applyChange(new StateChange.PutGrantors(new GrantorTable(List.of(group), 0)));
     builder.applyChange(new StateChange.SetMaster(1, new NodeId(3), ClusterState.DEFAULT_NAME, 1));
 
     assertThat(GracefulStop.isQuorumStopping(builder.getState(), new NodeId(4)))

@@ -176,8 +176,6 @@ final class CheckedCluster {
    * away.
    */
   void verifyAvailabilityWithout(SimulatedNode node, List<IndexMetadata> indices) {
-    // The next write can remove the copies of a slow node, and leave a shard only on the lost one.
-    waitUntilSolved(() -> ClusterHealth.findSlowNode(checker.getLatestState()));
     waitUntilGreen(shardId -> !checker.getDamage().getRolledBackShards().contains(shardId));
     Runnable restart = supervisor.holdNode(node);
     node.getMachine().losePower();

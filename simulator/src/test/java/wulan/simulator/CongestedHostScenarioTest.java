@@ -81,6 +81,27 @@ class CongestedHostScenarioTest {
         .allMatch(routing -> routing.listActiveCopies(state).size() >= 2);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void singleShortLinkDelayMarksNoNode(int delaySeconds) {
+    startLoad(10);
+    String host = hostNodes.getFirst().getAddress().host();
+    losses =
+        simulation
+            .getNetwork()
+            .addDelayRule(
+                (source, destination, _) ->
+                    !source.host().equals(host) && destination.host().equals(host)
+                        ? Nanos.ofMillis(300)
+                        : 0);
+    runSeconds(delaySeconds);
+    losses.cancelTask();
+
+    runSeconds(15);
+
+    assertThat(countSlowNodes()).isZero();
+  }
+
   @Test
   void repeatedMarkOfAHostLastsLonger() {
     startLoad(30);

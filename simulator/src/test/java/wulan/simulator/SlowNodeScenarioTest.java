@@ -221,7 +221,7 @@ class SlowNodeScenarioTest {
   }
 
   @Test
-  void checkOfAvailabilityWaitsUntilNoNodeIsSlow() {
+  void shardsStayAvailableWithoutThePartnerOfASlowNode() {
     SimulatedNode slowNode = dataNodes.getLast();
     SimulatedNode partner = findPartner(slowNode);
     startLoad(dataNodes, 10);
@@ -382,6 +382,20 @@ class SlowNodeScenarioTest {
 
     runSeconds(35);
     assertThat(listSlowNodes()).containsExactly(dataNodes.getLast().getName());
+  }
+
+  @Test
+  void electionDoesNotEndTheWarmUpOfRestartedNodes() {
+    dataNodes.forEach(node -> node.getMachine().killProcess());
+    runSeconds(1);
+    checked.waitUntilGreen(_ -> true);
+    cluster.findLeader().node().getMachine().killProcess();
+    startLoad(dataNodes, 20);
+    dataNodes.getLast().getMachine().setSyncNanos(Nanos.ofMillis(600));
+
+    runSeconds(60);
+
+    assertThat(listSlowNodes()).isEmpty();
   }
 
   /** Both first pauses are too long to count as lateness. */

@@ -30,6 +30,7 @@ final class DelayMonitor {
   private final DiskProbe diskProbe;
   private final LinkProbe linkProbe;
   private final IsolationProbe isolationProbe;
+  private final long startNanos;
 
   /** The latest samples, oldest first. */
   private volatile List<Sample> samples;
@@ -45,7 +46,8 @@ final class DelayMonitor {
     this.diskProbe = new DiskProbe(runtime, view);
     this.linkProbe = new LinkProbe(runtime);
     this.isolationProbe = new IsolationProbe(runtime);
-    this.samples = List.of(new Sample(reportSupplier.get(), dataLoop.getNanos(), 0, 0));
+    this.startNanos = dataLoop.getNanos();
+    this.samples = List.of(new Sample(reportSupplier.get(), startNanos, 0, 0));
   }
 
   /** Callable from any thread. */
@@ -83,7 +85,8 @@ final class DelayMonitor {
         stalledTickCount * Heartbeat.INTERVAL_NANOS,
         Stream.concat(silentReplicas.stream(), isolationProbe.listUnreachablePeers().stream())
             .distinct()
-            .toList());
+            .toList(),
+        dataLoop.getNanos() - startNanos);
   }
 
   long getDelayNanos() {

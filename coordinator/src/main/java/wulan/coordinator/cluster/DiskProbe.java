@@ -13,7 +13,7 @@ import wulan.state.ClusterView;
 import wulan.state.node.NodeInfo;
 
 /**
- * Syncs a small file once a second while this node is marked as slow. Such a node loses its copies,
+ * Syncs a small file once a second while this node is marked as slow. Its copies move away,
  * and without writes its disk would seem to have recovered. Data loop only.
  */
 final class DiskProbe {

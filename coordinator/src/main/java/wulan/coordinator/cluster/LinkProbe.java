@@ -29,6 +29,7 @@ final class LinkProbe {
   /** The latest round-trip times of one path. */
   private static final class Window {
     private static final int MAX_SAMPLE_COUNT = 20;
+    private static final int RECENT_SAMPLE_COUNT = 3;
 
     private final Deque<Long> samples = new ArrayDeque<>();
 
@@ -40,7 +41,39 @@ final class LinkProbe {
     }
 
     long getMaxNanos() {
-      return samples.stream().reduce(0L, Math::max);
+      return computeMaxNanos(0, MAX_SAMPLE_COUNT);
+    }
+
+    /**
+     * Returns the maximum of the recent samples, or a higher delay that recurs: both halves of the
+     * window contain it, in separate runs of samples. A single delay thus counts only while it
+     * lasts.
+     */
+    long computeDelayNanos() {
+      int halfCount = MAX_SAMPLE_COUNT / 2;
+      long recurringNanos =
+          Math.min(computeMaxNanos(0, halfCount), computeMaxNanos(halfCount, halfCount));
+      return Math.max(
+          computeMaxNanos(0, RECENT_SAMPLE_COUNT),
+          countRunsAbove(recurringNanos / 2) > 1 ? recurringNanos : 0);
+    }
+
+    private long computeMaxNanos(int skippedCount, int sampleCount) {
+      return samples.reversed().stream()
+          .skip(skippedCount)
+          .limit(sampleCount)
+          .reduce(0L, Math::max);
+    }
+
+    /** Counts the runs of consecutive samples above {@code thresholdNanos}. */
+    private int countRunsAbove(long thresholdNanos) {
+      int runCount = 0;
+      long previousNanos = 0;
+      for (long nanos : samples) {
+        runCount += nanos > thresholdNanos && previousNanos <= thresholdNanos ? 1 : 0;
+        previousNanos = nanos;
+      }
+      return runCount;
     }
   }
 
@@ -67,7 +100,7 @@ final class LinkProbe {
     }
     long[] delays =
         Stream.concat(Stream.of(heartbeatWindow), peerWindows.values().stream())
-            .mapToLong(Window::getMaxNanos)
+            .mapToLong(Window::computeDelayNanos)
             .sorted()
             .toArray();
     return delays[late && peerWindows.size() == PEER_COUNT ? 1 : 0];

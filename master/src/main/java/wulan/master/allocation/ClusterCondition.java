@@ -38,7 +38,10 @@ final class ClusterCondition {
     List<TrackedNode> nodes = rules.getAvailableNodes();
     for (TrackedNode node : nodes) {
       NodeReport report = context.getNodeReport(node.getId());
-      recordDelay(node, report == null ? 0 : report.delayNanos());
+      if (report != null) {
+        recordDelay(node, report.delayNanos());
+        node.recordUptime(report.uptimeNanos(), nowNanos);
+      }
     }
     Predicate<TrackedNode> isAffected =
         node -> node.isCold(nowNanos) || nowNanos < node.overloadedUntilNanos;

@@ -23,6 +23,12 @@ final class DemandAssessor {
   /** A rebuild starts at most this early, so that a short outage of a node copies nothing. */
   private static final long MAX_HEAD_START_NANOS = Nanos.ofSeconds(45);
 
+  /**
+   * Writes wait for an active copy on a slow node until it is replaced, whatever delay the index
+   * sets. The copies of a briefly isolated node have left their in-sync sets by this time.
+   */
+  private static final long SLOW_COPY_DELAY_NANOS = Nanos.ofSeconds(5);
+
   private final PlacementTracker tracker;
   private final PlacementRules rules;
   private final Scheduler scheduler;
@@ -70,6 +76,9 @@ final class DemandAssessor {
       if (copy.node().hasFailed()) {
         long dueNanos =
             computeRebuildNanos(copy.node(), index) - computeHeadStartNanos(shard, copy, index);
+        if (copy.active()) {
+          dueNanos = Math.min(dueNanos, copy.node().failedSinceNanos + SLOW_COPY_DELAY_NANOS);
+        }
         if (dueNanos <= scheduler.getNanos()) {
           return demandCopy(shard, copy, activeCount);
         }

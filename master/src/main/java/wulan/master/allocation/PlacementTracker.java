@@ -228,7 +228,7 @@ final class PlacementTracker {
     }
     long nowNanos = scheduler.getNanos();
     boolean hadFailed = node != null && node.hasFailed();
-    // A new master does not know when the nodes started, and takes them as warm.
+    // A new master learns from their heartbeats when the nodes started.
     boolean started =
         initialized && (node == null || !node.info.identity().equals(info.identity()));
     if (node == null) {

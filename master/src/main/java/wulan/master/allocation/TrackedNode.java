@@ -110,6 +110,13 @@ final class TrackedNode {
     }
   }
 
+  /** Extends the warm-up of a process that has joined under an earlier master. */
+  void recordUptime(long uptimeNanos, long nowNanos) {
+    if (uptimeNanos < WARM_UP_NANOS) {
+      coldUntilNanos = Math.max(coldUntilNanos, nowNanos + WARM_UP_NANOS - uptimeNanos);
+    }
+  }
+
   boolean isCold(long nowNanos) {
     return nowNanos < coldUntilNanos || info.replaying();
   }

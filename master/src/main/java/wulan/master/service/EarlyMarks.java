@@ -42,7 +42,9 @@ final class EarlyMarks {
     if (state.grantors().isLegacy()) {
       return List.of();
     }
-    List<NodeInfo> failedNodes = nodes.stream().filter(NodeInfo::dataNode).filter(overdue).toList();
+    // Short pauses are expected of a slow node, and its copies could not rejoin after a mark.
+    List<NodeInfo> failedNodes =
+        nodes.stream().filter(node -> node.dataNode() && !node.slow()).filter(overdue).toList();
     Set<NodeId> failedIds = failedNodes.stream().map(NodeInfo::getId).collect(Collectors.toSet());
     markTicks.removeIf(markTick -> tick - markTick > WINDOW_TICKS);
     int maxMarkCount = Math.max(MIN_MARK_COUNT, nodes.size() * MAX_MARKED_PERCENT / 100);

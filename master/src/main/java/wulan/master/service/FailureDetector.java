@@ -316,17 +316,22 @@ final class FailureDetector {
         state.grantors().isLegacy() ? 0 : contacts.getLatenessTicks(node.identity()));
   }
 
-  /** The eviction of a slow node fails over nothing, and can end a shard's last active copy. */
+  /**
+   * The eviction of a slow node can end a shard's last active copy, and primaries remove its failed
+   * replicas themselves. So it is delayed, unless a primary on that node needs a failover.
+   */
   private long computeTimeoutTicks(NodeInfo node, ToDoubleFunction<NodeInfo> latenessTicks) {
     Observation observation = watchNode(node);
+    long timeoutTicks = SILENCE_TICKS + (long) (2 * latenessTicks.applyAsDouble(node));
     int doublingCount =
         node.slow()
+                && (tick - observation.heartbeatTick <= timeoutTicks
+                    || !ShardDependencies.hasReplaceablePrimary(state, node.getId()))
             ? MAX_TIMEOUT_DOUBLING_COUNT
             : Math.clamp(
                 observation.evictionCount - TOLERATED_EVICTION_COUNT,
                 0,
                 MAX_TIMEOUT_DOUBLING_COUNT);
-    long timeoutTicks = SILENCE_TICKS + (long) (2 * latenessTicks.applyAsDouble(node));
     return Math.min(MAX_SILENCE_TICKS, timeoutTicks << doublingCount);
   }
 

@@ -1,5 +1,7 @@
 package wulan.master.service;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -36,6 +38,26 @@ final class ShardDependencies {
       }
     }
     return replaceable;
+  }
+
+  /**
+   * Returns whether {@code nodeId} has the primary of a shard with another active copy on a node
+   * that is not stopping.
+   */
+  static boolean hasReplaceablePrimary(ClusterState state, NodeId nodeId) {
+    for (IndexState index : state.indices().values()) {
+      for (ShardRouting routing : index.shards()) {
+        ShardCopy copy = routing.findCopy(nodeId);
+        if (copy != null
+            && copy.allocationId() == routing.primaryAllocationId()
+            && routing.listActiveCopies(state).stream()
+                .map(other -> requireNonNull(state.getNode(other.nodeId())))
+                .anyMatch(node -> !node.getId().equals(nodeId) && !node.shuttingDown())) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /**

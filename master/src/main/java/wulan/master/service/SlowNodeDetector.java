@@ -143,12 +143,19 @@ final class SlowNodeDetector implements MasterComponent {
           }
         });
     // After a restart of most nodes, a mark would move load to nodes that are as cold.
-    long nowNanos = context.getScheduler().getNanos();
-    if (2 * onlineNodes.stream().filter(node -> nowNanos < getRecord(node).coldUntilNanos).count()
-        <= onlineNodes.size()) {
+    if (2 * onlineNodes.stream().filter(this::isCold).count() <= onlineNodes.size()) {
       markLateHosts(builder, nodesByHost, onlineNodes.size());
       markLateNodes(builder, onlineNodes.size());
     }
+  }
+
+  /** The uptime covers the processes that have joined under an earlier master. */
+  private boolean isCold(NodeInfo node) {
+    NodeReport report = context.getNodeReport(node.getId());
+    return context.getScheduler().getNanos() < getRecord(node).coldUntilNanos
+        || (report != null
+            && report.uptimeNanos() < WARM_UP_NANOS
+            && !node.earlierBoots().isEmpty());
   }
 
   /** {@code lateNanos} is negative for a timely period. Clears the mark if that is due. */

@@ -96,12 +96,12 @@ class MoveControlTest {
   }
 
   @Test
-  void copiesOfASlowNodeAreRebuiltAfterAQuarterOfTheDelay() {
+  void activeCopiesOfASlowNodeAreRebuiltAfterFiveSeconds() {
     NodeInfo slow = master.addNodes(4, 1).getFirst();
     master.createIndex("listings", 8, 1);
 
     master.setOnline(List.of(slow.withSlow(true)), true);
-    master.runSeconds(14);
+    master.runSeconds(4);
     assertThat(master.recoveryCount).isZero();
     master.runSeconds(10);
 

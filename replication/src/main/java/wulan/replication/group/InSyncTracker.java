@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.WriteOptions;
 import wulan.replication.ReplicationContext;
@@ -41,6 +42,8 @@ public final class InSyncTracker {
    */
   private static final long REMOVAL_DELAY_NANOS = Nanos.ofMillis(1200);
 
+  private static final int MIN_COPIES_WITHOUT_SLOW_COPY = 2;
+
   private final ReplicationContext context;
   private final TermState term;
   private final Runnable onRequestCompleted;
@@ -50,10 +53,13 @@ public final class InSyncTracker {
   /** In-sync copies whose process has ended. They confirm nothing, so they block every request. */
   private final List<ShardCopy> unverifiedCopies = new ArrayList<>();
 
-  /** In-sync copies on nodes that are offline or avoided. No request waits for their reply. */
+  /** In-sync copies that are offline, stopping, or slow and redundant. No request waits for them. */
   private final List<ShardCopy> removableCopies = new ArrayList<>();
 
-  /** The slow and stopping nodes whose copies the shard can do without. */
+  /** The other in-sync copies on slow nodes. Requests wait for them, unless they have failed. */
+  private final List<ReplicaProgress> slowReplicas = new ArrayList<>();
+
+  /** The slow and stopping nodes whose copies the shard can do without. They do not rejoin. */
   private Set<NodeId> avoidedNodeIds = Set.of();
 
   private ShardRouting routing = ShardRouting.UNASSIGNED;
@@ -127,6 +133,7 @@ public final class InSyncTracker {
     List<ReplicaProgress> currentReplicas = new ArrayList<>();
     unverifiedCopies.clear();
     removableCopies.clear();
+    slowReplicas.clear();
     avoidedNodeIds = findAvoidedNodes(state, newRouting);
     for (ShardCopy copy : newRouting.copies()) {
       if (copy.allocationId() == newRouting.primaryAllocationId()) {
@@ -134,9 +141,11 @@ public final class InSyncTracker {
       }
       NodeInfo node = state.getNode(copy.nodeId());
       boolean inSync = node != null && copy.isVerifiedIn(node.identity().bootId());
+      boolean avoided = avoidedNodeIds.contains(copy.nodeId());
+      boolean keepsSlowCopy = avoided && needsSlowCopy(state, newRouting, copy);
       if (copy.isInSync() && !inSync) {
         unverifiedCopies.add(copy);
-      } else if (inSync && (!copy.isActive(state) || avoidedNodeIds.contains(copy.nodeId()))) {
+      } else if (inSync && (!copy.isActive(state) || (avoided && !keepsSlowCopy))) {
         removableCopies.add(copy);
       }
       if (node == null) {
@@ -157,6 +166,9 @@ public final class InSyncTracker {
         replica.leaveInSyncSet(newRouting.epoch());
       }
       currentReplicas.add(replica);
+      if (keepsSlowCopy) {
+        slowReplicas.add(replica);
+      }
     }
     // The master adds neither a copy that has left the routing nor one of an earlier process.
     for (ReplicaProgress replica : replicas) {
@@ -198,10 +210,13 @@ public final class InSyncTracker {
         case EXCLUDED -> {}
         case JOINING, ADDITION_REQUESTED -> advanceJoin(replica, additions, removals);
         case IN_SYNC -> {
+          boolean slowCopyFailed = slowReplicas.contains(replica) && hasSlowCopyFailed(replica);
           if (!hasBlockedRequests && !replica.needsRecovery()) {
             continue;
           }
-          if (isLate(replica)) {
+          if (slowCopyFailed) {
+            removals.add(replica.allocationId);
+          } else if (isLate(replica)) {
             replica.cancelRemoval();
           } else if (replica.isRemovalDue(context.scheduler.getNanos())) {
             removals.add(replica.allocationId);
@@ -242,7 +257,8 @@ public final class InSyncTracker {
     }
     return !(lastRemovalPending || unconfirmed || hasRetiringCopy)
         && unverifiedCopies.isEmpty()
-        && removableCopies.isEmpty();
+        && removableCopies.isEmpty()
+        && slowReplicas.isEmpty();
   }
 
   /** Asks for witnesses first if the primary needs them after {@code removals}. */
@@ -279,6 +295,36 @@ public final class InSyncTracker {
     return replica.needsProbe()
         && context.peerProber.probePeer(replica.node) == PeerProber.Status.LATE
         && !replica.exceedsLateSilence();
+  }
+
+  /**
+   * Returns whether a copy on a slow node is unreachable, as on an isolated node, or delays
+   * requests as much as a stalled one. Its node is pinged continuously, so that a late node is
+   * known as such before its next pause.
+   */
+  private boolean hasSlowCopyFailed(ReplicaProgress replica) {
+    PeerProber.Status status = context.peerProber.probePeer(replica.node);
+    return (status == PeerProber.Status.UNREACHABLE && replica.needsProbe())
+        || replica.exceedsMaxLag();
+  }
+
+  /**
+   * Returns whether {@code copy} is active on a slow node that is not stopping, and one failure
+   * could make the shard unavailable without it.
+   */
+  private static boolean needsSlowCopy(ClusterState state, ShardRouting routing, ShardCopy copy) {
+    List<ShardCopy> activeCopies = routing.listActiveCopies(state);
+    if (!activeCopies.contains(copy)
+        || requireNonNull(state.getNode(copy.nodeId())).shuttingDown()) {
+      return false;
+    }
+    Set<Long> replacedIds =
+        activeCopies.stream().map(ShardCopy::replacedAllocationId).collect(Collectors.toSet());
+    return activeCopies.stream()
+            .filter(other -> !other.retiring() && !replacedIds.contains(other.allocationId()))
+            .filter(other -> !requireNonNull(state.getNode(other.nodeId())).isAvoided())
+            .count()
+        < MIN_COPIES_WITHOUT_SLOW_COPY;
   }
 
   /** Returns none if the primary's node is avoided too, or if writes require those copies. */

@@ -34,6 +34,7 @@ public final class ReplicaProgress {
   private static final int LATE_SILENCE_TICKS = 300;
   private static final int STALLED_LOG_TICKS = 50;
   private static final int STALLED_STORE_TICKS = 300;
+  private static final int MAX_LAG_TICKS = 50;
 
   /** How the copy receives operations. */
   enum Mode {
@@ -60,6 +61,10 @@ public final class ReplicaProgress {
   }
 
   private record SentBatch(long lastSeqNo, long bytes) {}
+
+  /** The positions that requests required of the copy in the tick number {@code tick}. */
+  private record RequiredPositions(
+      long tick, long durableSeqNo, long visibleSeqNo, long sendTime) {}
 
   public final long allocationId;
   public final NodeIdentity node;
@@ -107,6 +112,10 @@ public final class ReplicaProgress {
 
   private long previousTickCommitPoint = Long.MAX_VALUE;
 
+  /** The positions that the copy has not confirmed, oldest first; at most {@link #MAX_LAG_TICKS}. */
+  private final Deque<RequiredPositions> unconfirmedPositions = new ArrayDeque<>(1);
+
+  private long tick;
   private int ticksSinceSend;
   private int silentTicks;
   private int stalledLogTicks;
@@ -399,6 +408,36 @@ public final class ReplicaProgress {
     silentTicks = awaited ? silentTicks + 1 : 0;
     ticksSinceSend++;
     return awaited && ticksSinceSend >= (isFailing() ? FAILING_RESEND_TICKS : RESEND_TICKS);
+  }
+
+  /**
+   * Records what requests require of the copy in this tick. The other timeouts restart at each
+   * acknowledgement, so they do not detect a constant lag. Called once for each tick.
+   */
+  void recordRequiredPositions(long requiredDurableSeqNo, long requiredVisibleSeqNo) {
+    tick++;
+    while (!unconfirmedPositions.isEmpty() && isConfirmed(unconfirmedPositions.getFirst())) {
+      unconfirmedPositions.removeFirst();
+    }
+    RequiredPositions positions =
+        new RequiredPositions(tick, requiredDurableSeqNo, requiredVisibleSeqNo, lastSendTime);
+    if (!isRequiredForCommit()) {
+      unconfirmedPositions.clear();
+    } else if (!isConfirmed(positions) && unconfirmedPositions.size() < MAX_LAG_TICKS) {
+      unconfirmedPositions.addLast(positions);
+    }
+  }
+
+  /** Returns whether an operation or a barrier has been unconfirmed for {@link #MAX_LAG_TICKS}. */
+  boolean exceedsMaxLag() {
+    RequiredPositions oldest = unconfirmedPositions.peekFirst();
+    return oldest != null && tick - oldest.tick >= MAX_LAG_TICKS && !isConfirmed(oldest);
+  }
+
+  private boolean isConfirmed(RequiredPositions positions) {
+    return durableSeqNo >= positions.durableSeqNo
+        && visibleSeqNo >= positions.visibleSeqNo
+        && confirmedSendTime >= positions.sendTime;
   }
 
   /** Called once for each tick. */

@@ -80,6 +80,7 @@ final class ReplicaStream {
         !progress.isStreaming() || progress.getDurableSeqNo() < log.getDurableSeqNo();
     long committedSeqNo = Math.min(targets.commitLimit(), progress.getDurableSeqNo());
     progress.recordCommitPoint(log.getCommitPoint());
+    progress.recordRequiredPositions(log.getDurableSeqNo(), committedSeqNo);
     boolean storeAwaited =
         progress.isCongested(log.getCommitPoint())
             || progress.hasJoinBacklog(log.getCommitPoint())

@@ -1,5 +1,7 @@
 package wulan.replication.recovery;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -204,7 +206,11 @@ public final class RecoveryThrottle {
     if (routing == null || index == null) {
       return WorkClass.TRANSFER;
     }
-    int activeCount = routing.listActiveCopies(state).size();
+    // A copy on a slow node delays the shard's writes until its replacement is in sync.
+    long activeCount =
+        routing.listActiveCopies(state).stream()
+            .filter(copy -> !requireNonNull(state.getNode(copy.nodeId())).slow())
+            .count();
     return activeCount > index.metadata().replicaCount()
         ? WorkClass.TRANSFER
         : activeCount <= 1 ? WorkClass.SOLE_COPY_REBUILD : WorkClass.REBUILD;

@@ -1,5 +1,7 @@
 package wulan.rest.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
@@ -94,8 +96,18 @@ public final class RestartRules {
         && otherCopies.stream()
             .anyMatch(
                 copy ->
-                    isCatchingUp(state, routing, copy)
+                    (isCatchingUp(state, routing, copy) && mayRejoin(state, routing, copy))
                         || (copy.isActive(state) && !copy.retiring()));
+  }
+
+  /** A primary adds a copy on a slow node only while its own node is slow or stopping. */
+  private static boolean mayRejoin(ClusterState state, ShardRouting routing, ShardCopy copy) {
+    ShardCopy primary = requireNonNull(routing.findActivePrimary(state));
+    return !isOnSlowNode(state, copy) || requireNonNull(state.getNode(primary.nodeId())).isAvoided();
+  }
+
+  static boolean isOnSlowNode(ClusterState state, ShardCopy copy) {
+    return requireNonNull(state.getNode(copy.nodeId())).slow();
   }
 
   private static boolean awaitsVoter(ClusterState state, NodeId nodeId) {
@@ -120,7 +132,6 @@ public final class RestartRules {
     NodeInfo node = state.getNode(copy.nodeId());
     return node != null
         && node.online()
-        && !node.slow()
         && !copy.isActive(state)
         && copy.getSyncState() != ShardCopy.SyncState.STORE_FAILED
         && routing.findRetainedFiles(copy.nodeId()) == null

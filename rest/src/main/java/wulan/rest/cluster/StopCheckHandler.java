@@ -75,7 +75,7 @@ public record StopCheckHandler(AdminContext context) implements RestHandler {
     return matches;
   }
 
-  private static ObjectNode renderCheck(ClusterState state, List<NodeInfo> selectedNodes) {
+  static ObjectNode renderCheck(ClusterState state, List<NodeInfo> selectedNodes) {
     Set<NodeId> selectedIds =
         selectedNodes.stream().map(NodeInfo::getId).collect(Collectors.toSet());
     Set<NodeId> remainingIds =
@@ -120,12 +120,14 @@ public record StopCheckHandler(AdminContext context) implements RestHandler {
       for (int number = 0; number < index.shards().size(); number++) {
         List<ShardCopy> copies = index.shards().get(number).listActiveCopies(state);
         if (copies.stream().anyMatch(copy -> selectedIds.contains(copy.nodeId()))) {
+          // A primary removes a copy on a slow node at its next long delay, and does not add it again.
           long remainingCount =
               copies.stream()
                   .filter(
                       copy ->
                           remainingIds.contains(copy.nodeId())
-                              && RestartRules.canTakeOver(state, copy))
+                              && RestartRules.canTakeOver(state, copy)
+                              && !RestartRules.isOnSlowNode(state, copy))
                   .count();
           if (remainingCount < Math.max(1, requiredCount)) {
             (remainingCount == 0 ? unavailableShards : unwritableShards)

@@ -3,16 +3,25 @@ package wulan.rest.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
+import wulan.runtime.ShardId;
 import wulan.runtime.network.NodeAddress;
 import wulan.state.ClusterState;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
+import wulan.state.index.IndexMetadata;
+import wulan.state.mapping.Mapping;
 import wulan.state.node.NodeInfo;
 import wulan.state.node.NodeProblems;
+import wulan.state.settings.Settings;
+import wulan.state.shard.ShardCopy;
+import wulan.state.shard.ShardRouting;
 
 class RestartRulesTest {
   /** Each letter is a master: voting, catching up, offline or stopping. The first one stops. */
@@ -41,5 +50,57 @@ class RestartRulesTest {
 
     assertThat(RestartRules.findStopBlocker(builder.getState(), new NodeId(1)) != null)
         .isEqualTo(expected);
+  }
+
+  @Test
+  void stopCheckDoesNotCountACopyOnASlowNode() {
+    ClusterState state = createStateWithSlowReplica(true, false);
+
+    assertThat(
+            StopCheckHandler.renderCheck(state, List.of(state.getNode(new NodeId(1))))
+                .path("safe")
+                .asBoolean())
+        .isFalse();
+  }
+
+  /** The slow copy rejoins only after the announcement, so an earlier wait would have no end. */
+  @ParameterizedTest
+  @CsvSource({"false,false", "true,true"})
+  void soleCopyWaitsForASlowCopyOnceItsStopIsAnnounced(boolean announced, boolean expected) {
+    ClusterState state = createStateWithSlowReplica(false, announced);
+
+    assertThat(RestartRules.findStopBlocker(state, new NodeId(1)) != null).isEqualTo(expected);
+  }
+
+  @Test
+  void slowNodeIsNotReadyWhileItsCopyIsOutOfSync() {
+    ClusterState state = createStateWithSlowReplica(false, false);
+
+    assertThat(RestartRules.findMissingCopy(state, state.getNode(new NodeId(2)))).isNotNull();
+  }
+
+  /** Returns one shard with its primary on node 1, and its replica on the slow node 2. */
+  private static ClusterState createStateWithSlowReplica(boolean inSync, boolean primaryStops) {
+    StateBuilder builder = new StateBuilder(ClusterState.EMPTY);
+    NodeInfo primary = createDataNode(1);
+    builder.applyChange(new StateChange.PutNode(primaryStops ? primary.withShuttingDown() : primary));
+    builder.applyChange(new StateChange.PutNode(createDataNode(2).withSlow(true)));
+    IndexMetadata index =
+        new IndexMetadata(
+            new IndexUuid(1), "listings", 1, 1, Settings.EMPTY, Mapping.EMPTY, new TreeMap<>());
+    builder.applyChange(new StateChange.PutIndex(index));
+    List<ShardCopy> copies =
+        List.of(
+            new ShardCopy(1, new NodeId(1), 1, 0),
+            new ShardCopy(2, new NodeId(2), inSync ? 1 : 0, 0));
+    builder.applyChange(
+        new StateChange.PutShard(new ShardId(index.uuid(), 0), new ShardRouting(1, 1, 1, copies)));
+    return builder.getState();
+  }
+
+  private static NodeInfo createDataNode(int id) {
+    NodeAddress address = new NodeAddress("node-" + id, 9700);
+    NodeIdentity identity = new NodeIdentity(new NodeId(id), 1, address);
+    return new NodeInfo(identity, "node-" + id, address, "", false, true, true, false);
   }
 }

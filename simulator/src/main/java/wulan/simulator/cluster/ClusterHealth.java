@@ -81,15 +81,6 @@ public final class ClusterHealth {
         .orElse(null);
   }
 
-  /** Requires that no node is marked as slow. */
-  public static @Nullable String findSlowNode(ClusterState state) {
-    return state.nodes().values().stream()
-        .filter(NodeInfo::slow)
-        .map(node -> node.name() + " is marked as slow")
-        .findFirst()
-        .orElse(null);
-  }
-
   /** Requires the shards that {@code required} selects to have exactly their copies, all active. */
   public static @Nullable String findShardProblem(ClusterState state, Predicate<ShardId> required) {
     for (IndexState index : state.indices().values()) {
