@@ -17,6 +17,7 @@ A bounded model of the chosen rule passed with 414,556 states. The simulator the
   The 5 s let a briefly isolated node lose its copies first, so that it catches up instead of being rebuilt.
 - **Slow nodes got early offline marks,** because they now have active copies. A pause of 0.6 s would have undone the rule, so they are exempt.
   Their primaries ping them continuously instead, and remove a copy that is silent and whose node has not answered for 0.8 s, unless it answered late within the last 5 s.
+- **`PeerProber` counted the time between two pings as silence.** A replica with fsyncs of 0.6 s was pinged that rarely, so a pause of 0.3 s made it unreachable. At most one ping interval counts now.
 - **A copy that is being replaced does not count** among the two others. Otherwise the move of a primary would remove the slow copy, and then retire its own source.
 
 **Cost.** The writes and gets of a shard wait for its slow copy from the mark until the replacement is in sync, which is 5 s plus the time of the rebuild.

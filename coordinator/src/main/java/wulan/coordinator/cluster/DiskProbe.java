@@ -13,8 +13,8 @@ import wulan.state.ClusterView;
 import wulan.state.node.NodeInfo;
 
 /**
- * Syncs a small file once a second while this node is marked as slow. Its copies move away,
- * and without writes its disk would seem to have recovered. Data loop only.
+ * Syncs a small file once a second while this node is marked as slow. Its copies move away, and
+ * without writes its disk would seem to have recovered. Data loop only.
  */
 final class DiskProbe {
   private static final long INTERVAL_NANOS = Nanos.ofSeconds(1);

@@ -53,7 +53,9 @@ public final class InSyncTracker {
   /** In-sync copies whose process has ended. They confirm nothing, so they block every request. */
   private final List<ShardCopy> unverifiedCopies = new ArrayList<>();
 
-  /** In-sync copies that are offline, stopping, or slow and redundant. No request waits for them. */
+  /**
+   * In-sync copies that are offline, stopping, or slow and redundant. No request waits for them.
+   */
   private final List<ShardCopy> removableCopies = new ArrayList<>();
 
   /** The other in-sync copies on slow nodes. Requests wait for them, unless they have failed. */

@@ -92,6 +92,9 @@ public final class PeerProber {
     long nowNanos = dataLoop.getNanos();
     if (nowNanos - peer.pingNanos >= UNREACHABLE_NANOS) {
       peer.silenceStartNanos = nowNanos; // The peer has had no ping to answer.
+    } else if (peer.silenceStartNanos > peer.pingNanos) {
+      // It has answered the last ping, and a longer interval until the next one is no silence.
+      peer.silenceStartNanos = Math.max(peer.silenceStartNanos, nowNanos - PING_INTERVAL_NANOS);
     }
     if (nowNanos - peer.pingNanos >= PING_INTERVAL_NANOS) {
       peer.pingNanos = nowNanos;

@@ -112,7 +112,9 @@ public final class ReplicaProgress {
 
   private long previousTickCommitPoint = Long.MAX_VALUE;
 
-  /** The positions that the copy has not confirmed, oldest first; at most {@link #MAX_LAG_TICKS}. */
+  /**
+   * The positions that the copy has not confirmed, oldest first; at most {@link #MAX_LAG_TICKS}.
+   */
   private final Deque<RequiredPositions> unconfirmedPositions = new ArrayDeque<>(1);
 
   private long tick;

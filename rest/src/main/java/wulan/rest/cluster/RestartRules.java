@@ -103,7 +103,8 @@ public final class RestartRules {
   /** A primary adds a copy on a slow node only while its own node is slow or stopping. */
   private static boolean mayRejoin(ClusterState state, ShardRouting routing, ShardCopy copy) {
     ShardCopy primary = requireNonNull(routing.findActivePrimary(state));
-    return !isOnSlowNode(state, copy) || requireNonNull(state.getNode(primary.nodeId())).isAvoided();
+    return !isOnSlowNode(state, copy)
+        || requireNonNull(state.getNode(primary.nodeId())).isAvoided();
   }
 
   static boolean isOnSlowNode(ClusterState state, ShardCopy copy) {

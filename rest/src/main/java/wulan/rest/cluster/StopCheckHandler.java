@@ -120,7 +120,8 @@ public record StopCheckHandler(AdminContext context) implements RestHandler {
       for (int number = 0; number < index.shards().size(); number++) {
         List<ShardCopy> copies = index.shards().get(number).listActiveCopies(state);
         if (copies.stream().anyMatch(copy -> selectedIds.contains(copy.nodeId()))) {
-          // A primary removes a copy on a slow node at its next long delay, and does not add it again.
+          // A primary removes a copy on a slow node at its next long delay, and does not add it
+          // again.
           long remainingCount =
               copies.stream()
                   .filter(

@@ -83,7 +83,8 @@ class RestartRulesTest {
   private static ClusterState createStateWithSlowReplica(boolean inSync, boolean primaryStops) {
     StateBuilder builder = new StateBuilder(ClusterState.EMPTY);
     NodeInfo primary = createDataNode(1);
-    builder.applyChange(new StateChange.PutNode(primaryStops ? primary.withShuttingDown() : primary));
+    builder.applyChange(
+        new StateChange.PutNode(primaryStops ? primary.withShuttingDown() : primary));
     builder.applyChange(new StateChange.PutNode(createDataNode(2).withSlow(true)));
     IndexMetadata index =
         new IndexMetadata(

@@ -37,6 +37,13 @@ public record NodeReport(
       long delayNanos,
       long stalledNanos,
       List<NodeIdentity> unreachablePeers) {
-    this(walPosition, oldestPendingSyncNanos, diskUsage, delayNanos, stalledNanos, unreachablePeers, Long.MAX_VALUE);
+    this(
+        walPosition,
+        oldestPendingSyncNanos,
+        diskUsage,
+        delayNanos,
+        stalledNanos,
+        unreachablePeers,
+        Long.MAX_VALUE);
   }
 }
