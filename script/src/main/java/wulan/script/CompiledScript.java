@@ -10,6 +10,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.WulanException;
+import wulan.runtime.memory.TaskMemory;
 import wulan.script.compiler.Bindings;
 import wulan.script.compiler.ClassCompiler;
 import wulan.script.compiler.ScriptClass;
@@ -39,7 +40,11 @@ public final class CompiledScript {
           .maximumWeight(MAX_CACHED_BYTES)
           .weigher(
               (Key key, List<ScriptClass> variants) ->
-                  variants.size() * (BYTES_PER_CLASS + BYTES_PER_CHARACTER * key.source().length()))
+                  Math.toIntExact(
+                      variants.size()
+                          * (BYTES_PER_CLASS
+                              + (long) BYTES_PER_CHARACTER * key.source().length()
+                              + variants.getFirst().patternBytes())))
           .executor(Runnable::run)
           .build();
 
@@ -67,7 +72,8 @@ public final class CompiledScript {
       ScriptContext context,
       @Nullable JsonNode paramsJson,
       Function<String, FieldValues.Kind> fieldKinds) {
-    Map<String, @Nullable Object> params = JsonValues.convertParams(paramsJson);
+    Map<String, @Nullable Object> params =
+        JsonValues.convertParams(paramsJson, context.hasConstantParams());
     Bindings bindings =
         new Bindings() {
           @Override
@@ -87,6 +93,8 @@ public final class CompiledScript {
     List<ScriptClass> variants = Objects.requireNonNullElse(CLASSES.getIfPresent(key), List.of());
     for (ScriptClass variant : variants) {
       if (variant.matchesBindings(bindings)) {
+        // The caller keeps the patterns also after the cache has evicted them.
+        TaskMemory.reserveBytes(variant.patternBytes());
         return variant;
       }
     }

@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.ExactJson;
 import wulan.runtime.Json;
@@ -29,6 +30,7 @@ import wulan.runtime.WulanException;
 import wulan.runtime.memory.TaskMemory;
 import wulan.script.library.Conversions;
 import wulan.script.library.DateMethods;
+import wulan.script.library.DocumentFields;
 import wulan.script.library.Execution;
 import wulan.script.library.Point;
 import wulan.script.library.Values;
@@ -69,10 +71,12 @@ public final class JsonValues {
   private long sourceBytes;
 
   /** Returns read-only params, as maps with the iteration order that they have in OpenSearch. */
-  static Map<String, @Nullable Object> convertParams(@Nullable JsonNode json) {
+  static Map<String, @Nullable Object> convertParams(@Nullable JsonNode json, boolean hasDocument) {
     try (JsonParser parser = (json == null ? Json.createObject() : json).traverse()) {
       parser.nextToken();
-      return new JsonValues().readObject(parser, Role.CONSTANT_PARAMS);
+      Map<String, @Nullable Object> params =
+          new JsonValues().readObject(parser, Role.CONSTANT_PARAMS);
+      return hasDocument ? new ReadOnlyMap(params, DocumentFields.PARAM_NAMES) : params;
     } catch (IOException exception) {
       throw Json.toParseFailure(exception);
     }
@@ -116,7 +120,7 @@ public final class JsonValues {
       parser.nextToken();
       entries.put(name, readValue(parser, role));
     }
-    return role == Role.CONSTANT_PARAMS ? new ReadOnlyMap(entries) : entries;
+    return role == Role.CONSTANT_PARAMS ? new ReadOnlyMap(entries, Set.of()) : entries;
   }
 
   private @Nullable Object readValue(JsonParser parser, Role role) throws IOException {

@@ -18,8 +18,16 @@ final class ReadOnlyMap extends AbstractMap<String, @Nullable Object> {
   /** Alternating names and values; empty if the map is too large to scan. */
   private final @Nullable Object[] pairs;
 
-  /** The caller must not modify {@code entries} afterwards. */
-  ReadOnlyMap(Map<String, @Nullable Object> entries) {
+  private final Set<String> unsupportedKeys;
+  private final int entryCount;
+
+  /**
+   * The caller must not modify {@code entries} afterwards. A lookup of a missing one of {@code
+   * unsupportedKeys} throws.
+   */
+  ReadOnlyMap(Map<String, @Nullable Object> entries, Set<String> unsupportedKeys) {
+    this.unsupportedKeys = unsupportedKeys;
+    entryCount = entries.size();
     this.entries = Collections.unmodifiableMap(entries);
     pairs = new Object[entries.size() > MAX_SCANNED_COUNT ? 0 : 2 * entries.size()];
     if (pairs.length > 0) {
@@ -38,12 +46,28 @@ final class ReadOnlyMap extends AbstractMap<String, @Nullable Object> {
         return pairs[i + 1];
       }
     }
-    return entries.get(key);
+    Object value = entries.get(key);
+    if (value == null) {
+      checkSupported(key);
+    }
+    return value;
+  }
+
+  private void checkSupported(@Nullable Object key) {
+    if (key != null && unsupportedKeys.contains(key)) {
+      throw new IllegalArgumentException(
+          "[params." + key + "] is not supported in this kind of script");
+    }
+  }
+
+  @Override
+  public int size() {
+    return entryCount;
   }
 
   @Override
   public boolean containsKey(@Nullable Object key) {
-    return entries.containsKey(key);
+    return get(key) != null || entries.containsKey(key);
   }
 
   @Override

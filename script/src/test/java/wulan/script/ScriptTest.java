@@ -33,6 +33,10 @@ class ScriptTest {
   private static final String LONG_TEXT =
       "String s = 'a'; for (int i = 0; i < 20; i++) { s += s } ";
 
+  /** All keys have the hash code of the values, with which they cannot be compared. */
+  private static final String COLLIDING_KEYS =
+      "def keys = new HashSet(), values = []; for (long i = 0; i < 100000; i++) { keys.add((i << 32) | i); values.add(0) } ";
+
   static String runScript(String source) {
     ScriptRunner runner =
         CompiledScript.compileScript(source, ScriptContext.UPDATE).createRunner(null, 0, () -> {});
@@ -56,6 +60,9 @@ class ScriptTest {
             "Set s = new HashSet(); for (long i = 0; i < 6000; i++) { s.add((i << 32) | i) }"
                 + " for (int i = 0; i < 1000000; i++) { s.contains(0.0) }",
             STEPS),
+        Arguments.of(COLLIDING_KEYS + "values.removeAll(keys)", STEPS),
+        Arguments.of(LONG_TEXT + "s =~ /(?<=a{1,100000}b)a/", STEPS),
+        Arguments.of("'' + [1].stream().findFirst()", "conversion to a string is not supported"),
         Arguments.of(SHARED_LISTS + "a == b", STEPS),
         Arguments.of(SHARED_LISTS + "[a].contains(b)", STEPS),
         Arguments.of(SHARED_LISTS + "'' + a", MEMORY),
@@ -228,5 +235,55 @@ class ScriptTest {
             "\ud83d\ude00".repeat(9000) + "\ud83dx")) {
       assertThat(Json.parseJson(runScript("'" + text + "'")).textValue()).isEqualTo(text);
     }
+  }
+
+  /** The expected results are those of Painless. */
+  static Stream<Arguments> listResults() {
+    return Stream.of(
+        Arguments.of("def l = [1, 2, 3, 4]; l.subList(2, l.size()).clear(); l", "[1,2]"),
+        Arguments.of("def l = [3, 2, 1]; l.subList(1, 3).sort(null); l", "[3,1,2]"),
+        Arguments.of("def m = /\\w+/.matcher('a b'); m.matches(); m.find(); m.group()", "\"a\""),
+        Arguments.of(
+            "def m = /\\w/.matcher('a b'); m.replaceFirst(''); m.find(); m.group()", "\"b\""),
+        Arguments.of("String s = 'abc'; return (true ? s.trim().length() : 0.5) / 2", "1.5"),
+        Arguments.of("def s = 'abc'; return (true ? ('' + s).length() : 0.5) / 2", "1.5"),
+        Arguments.of("def s = 'abc'; return (true ? ((String) s).length() : 0.5) / 2", "1.5"),
+        Arguments.of("List l = ['abc']; return (true ? l.get(0).length() : 0.5) / 2", "1"),
+        Arguments.of("def f(boolean b) { b ? 1 : 2.5 } return f(true) / 2", "0.5"),
+        Arguments.of("def m = [:]; m.r = true ? 1 : 2.0; m.r", "1.0"),
+        Arguments.of("'' + new Date(0L)", "\"Thu Jan 01 00:00:00 UTC 1970\""),
+        Arguments.of("Double.toString(10L) + /a+/", "\"10.0a+\""));
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("listResults")
+  void computesTheResultOfPainless(String source, String expectedJson) {
+    assertThat(runScript(source)).isEqualTo(expectedJson);
+  }
+
+  @Test
+  void runsItsCheckDuringARegexMatch() {
+    WulanException timeout = new WulanException(504, "timeout_exception", "the search timed out");
+    ScriptRunner runner =
+        CompiledScript.compileScript(
+                "'" + "a".repeat(60) + "' ==~ /(.*a){20}b/", ScriptContext.FILTER)
+            .createRunner(
+                null,
+                0,
+                () -> {
+                  throw timeout;
+                });
+
+    assertThatThrownBy(runner::computeBoolean).isSameAs(timeout);
+  }
+
+  @Test
+  void readsTheSourceThroughAnyUseOfItsParams() {
+    String function = "def f(Map values) { values._source } f(params) == null ? 0 : 1";
+    assertThat(CompiledScript.compileScript(function, ScriptContext.FIELD).readsSource()).isTrue();
+    assertThat(CompiledScript.compileScript("params.a", ScriptContext.FIELD).readsSource())
+        .isFalse();
+    assertThatThrownBy(() -> createRunner(function, "{}").computeNumber(0))
+        .hasMessageContaining("[params._source] is not supported");
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -72,6 +73,37 @@ class ConfinedCredentialTest extends SecureClusterFixture {
       JsonNode response = sendRequest(key, "POST", "/seller-1/_search", body).body();
       assertThat(response.at("/hits/total/value").asInt()).as("%s", response).isOne();
     }
+  }
+
+  /** The script ends only on the client's own bid, and a failure on another would be ignored. */
+  @Test
+  void runsNoScriptOfConfinedKeyOnAnotherDocument() throws Exception {
+    startCluster(1);
+    sendRequest(
+        adminCredential,
+        "PUT",
+        "/listings",
+        """
+        {"settings": {"number_of_shards": 1}, "mappings": {"properties": {"bids": {"type": "nested"}}},
+         "aliases": {"seller-1": {"filter": {"term": {"seller": "own"}}}}}""");
+    String otherBids = String.join(",", Collections.nCopies(2000, "{'amount':777}"));
+    for (String source :
+        List.of(
+            "{'seller':'other','bids':[" + otherBids + "]}",
+            "{'seller':'own','bids':[{'amount':1}]}")) {
+      sendRequest(
+          adminCredential, "POST", "/listings/_doc?refresh=true", source.replace('\'', '"'));
+    }
+    String key = createCredential("seller", "{\"read\":[\"seller-1\"]}");
+    String body =
+        """
+        {"timeout": "20s", "sort": {"bids.amount": {"nested": {"path": "bids", "filter": {"script": {
+          "script": "while (doc['bids.amount'].value > 1) {} true"}}}}}}""";
+
+    JsonNode response = sendRequest(key, "POST", "/seller-1/_search", body).body();
+
+    assertThat(response.required("timed_out").asBoolean()).isFalse();
+    assertThat(response.at("/hits/hits/0/sort/0").asInt()).isOne();
   }
 
   @Test

@@ -19,7 +19,9 @@ import wulan.script.library.FieldValues;
 
 /** Runs the {@code bucket_script} and {@code bucket_selector} aggregations of one response. */
 final class BucketScripts {
-  /** The steps of all runs together, because they can run on the coordinator's event loop. */
+  /**
+   * The steps of all runs together, because they occupy a thread that reduces other searches too.
+   */
   private static final long MAX_STEP_COUNT = 10_000_000;
 
   private final IdentityHashMap<BucketScript, ScriptRunner> runners = new IdentityHashMap<>();

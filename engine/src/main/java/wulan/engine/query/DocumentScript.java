@@ -9,6 +9,7 @@ import org.apache.lucene.util.Bits;
 import org.jspecify.annotations.Nullable;
 import wulan.api.script.Script;
 import wulan.engine.index.Cancellation;
+import wulan.runtime.Invariants;
 import wulan.runtime.WulanException;
 import wulan.script.CompiledScript;
 import wulan.script.ScriptFailures;
@@ -75,12 +76,15 @@ public final class DocumentScript {
     private final ScriptRunner runner =
         compiled.createRunner(fields, compiler.getNowMillis(), Cancellation.getCurrent()::checkNow);
 
+    private @Nullable Bits liveDocs;
+
     private Evaluator() {
       fields.execution = runner.getVariables();
     }
 
     public Evaluator bindSegment(LeafReader reader) {
       fields.bindSegment(reader);
+      liveDocs = reader.getLiveDocs();
       return this;
     }
 
@@ -100,21 +104,27 @@ public final class DocumentScript {
     }
 
     public double computeNumber(int doc, float score) {
+      if (!isLive(doc)) {
+        return 0;
+      }
       fields.setDocument(doc);
       try {
         return runner.computeNumber(score);
       } catch (WulanException failure) {
-        throwIfVisible(failure, doc);
+        throwIfOnLevel(failure, doc);
         return 0;
       }
     }
 
     public boolean matchesDocument(int doc) {
+      if (!isLive(doc)) {
+        return false;
+      }
       fields.setDocument(doc);
       try {
         return runner.computeBoolean();
       } catch (WulanException failure) {
-        throwIfVisible(failure, doc);
+        throwIfOnLevel(failure, doc);
         return false;
       }
     }
@@ -122,21 +132,23 @@ public final class DocumentScript {
     /** Returns the result on the live document {@code doc}, after {@code converter}. */
     public <T extends @Nullable Object> T computeValue(
         int doc, float score, BiFunction<Execution, @Nullable Object, T> converter) {
+      Invariants.checkInvariant(isLive(doc), "a script must run only on a live document");
       fields.setDocument(doc);
       runner.getVariables().score = score;
       return runner.computeValue(converter);
     }
 
     /**
-     * A query can visit a document that is deleted, that the client may not read, or that is on
-     * another nesting level. Its values must neither fail the search nor appear in an error.
+     * A query can visit a document that is deleted or that the client may not read. No script runs
+     * on it, because even the duration of a run reveals its values.
      */
-    private void throwIfVisible(WulanException failure, int doc) {
-      if (!failure.hasType(ScriptFailures.TYPE)) {
-        throw failure;
-      }
-      Bits liveDocs = fields.getReader().getLiveDocs();
-      if ((liveDocs == null || liveDocs.get(doc)) && isOnLevel(doc)) {
+    private boolean isLive(int doc) {
+      return liveDocs == null || liveDocs.get(doc);
+    }
+
+    /** A query can also visit a document of another nesting level, which must not fail it. */
+    private void throwIfOnLevel(WulanException failure, int doc) {
+      if (!failure.hasType(ScriptFailures.TYPE) || isOnLevel(doc)) {
         throw failure;
       }
     }

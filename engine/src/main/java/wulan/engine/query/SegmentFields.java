@@ -33,6 +33,9 @@ final class SegmentFields extends DocumentFields {
   /** The size of the direct-mapped cache of field names; a power of two. */
   private static final int CACHED_NAME_COUNT = 16;
 
+  /** A cached name outlives the run that has counted its memory. */
+  private static final int MAX_CACHED_NAME_LENGTH = 256;
+
   /** The current document. */
   int doc;
 
@@ -163,7 +166,7 @@ final class SegmentFields extends DocumentFields {
     }
     SchemaField field = compiler.getSchema().findField(name);
     boolean isField = field == null ? name.equals("_index") : !field.getType().isContainer();
-    if (!isField) {
+    if (!isField && name.length() <= MAX_CACHED_NAME_LENGTH) {
       cachedNames[slot] = name;
       cachedValues[slot] = null;
     }

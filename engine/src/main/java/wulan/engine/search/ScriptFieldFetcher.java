@@ -57,6 +57,11 @@ final class ScriptFieldFetcher {
       if (!field.ignoresFailure() || !failure.hasType(ScriptFailures.TYPE)) {
         throw failure;
       }
+    } finally {
+      if (readsSource()) {
+        // The task that has counted the parsed source has ended.
+        evaluator.getRunner().setParam("_source", null);
+      }
     }
   }
 

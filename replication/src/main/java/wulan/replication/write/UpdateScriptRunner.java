@@ -97,7 +97,7 @@ final class UpdateScriptRunner {
       try {
         return runInTask(() -> computeOutput(startRunner(script), script, input, nowMillis));
       } catch (WulanException failure) {
-        if (stopped || (runner != null && runner.getVariables().isRegexBudgetExceeded())) {
+        if (stopped) {
           return null;
         }
         budget.addProcessedBytes(script.estimateBytes());
@@ -109,7 +109,6 @@ final class UpdateScriptRunner {
 
     private ScriptRunner startRunner(Script script) {
       ScriptRunner started = createRunner(script, nowMillis, this::checkLimit);
-      started.getVariables().maxRegexStepCount = MAX_BATCHED_STEP_COUNT;
       runner = started;
       startNanos = clock.getAsLong();
       return started;

@@ -173,6 +173,7 @@ public final class BoundedPattern {
     }
 
     private void checkLimits() {
+      budget.reportProgress(stepCount);
       if (stepCount > maxStepCount) {
         throw createFailure(
             "exceeds the remaining limit of %d steps; avoid nested or adjacent repetitions of the same characters"

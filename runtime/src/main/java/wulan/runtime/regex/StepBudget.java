@@ -1,5 +1,6 @@
 package wulan.runtime.regex;
 
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,7 @@ public final class StepBudget {
   private long ungrantedScanStepCount;
   private long usedStepCount;
   private boolean exceeded;
+  private LongConsumer progressListener = _ -> {};
 
   private StepBudget(Origin origin, @Nullable StepBudget sharedBudget) {
     this.origin = origin;
@@ -72,9 +74,13 @@ public final class StepBudget {
     return new StepBudget(origin, null);
   }
 
-  /** Lowers the remaining steps to at most {@code stepCount}. Each text still adds its own. */
-  public void limitSteps(long stepCount) {
-    remainingCount = Math.min(remainingCount, stepCount);
+  /** {@code listener} regularly gets the steps of the running match, and throws to stop it. */
+  public void setProgressListener(LongConsumer listener) {
+    progressListener = listener;
+  }
+
+  void reportProgress(long matchStepCount) {
+    progressListener.accept(matchStepCount);
   }
 
   /** Runs {@code task}, all of whose texts are also charged to this budget. */

@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.memory.TaskMemory;
 import wulan.script.compiler.Scope.Variable;
 import wulan.script.library.Execution;
 import wulan.script.library.FieldValues;
@@ -56,6 +57,7 @@ public final class ClassCompiler {
   final ScriptContext context;
   boolean readsScore;
   boolean readsSource;
+  private long patternBytes;
 
   /** The nesting of the expression that is being compiled. */
   int depth;
@@ -97,7 +99,8 @@ public final class ClassCompiler {
         paramNames,
         paramNames.stream().<Class<?>>map(bindings::getParamType).toList(),
         compiler.readsScore,
-        compiler.readsSource);
+        compiler.readsSource,
+        compiler.patternBytes);
   }
 
   private static Constructor<? extends Execution> defineClass(byte[] bytes) {
@@ -232,6 +235,12 @@ public final class ClassCompiler {
 
   boolean isAssigned(String variableName) {
     return program.assignedNames().contains(variableName);
+  }
+
+  /** Counts the heap of a regex literal in the current task, before it is compiled. */
+  void reservePatternBytes(long byteCount) {
+    TaskMemory.reserveBytes(byteCount);
+    patternBytes += byteCount;
   }
 
   int addConstant(Object value) {

@@ -152,7 +152,8 @@ final class Emitter {
   /** Returns {@code value} after an explicit cast. */
   Code castValue(Code value, Class<?> target) {
     if (target == String.class) {
-      return callHelper(Conversions.class, "castToString", value);
+      return Code.createStatic(
+          target, callHelper(Conversions.class, "castToString", value).emitter());
     } else if (!Types.isNumeric(target)) {
       return convertValue(value, target);
     }

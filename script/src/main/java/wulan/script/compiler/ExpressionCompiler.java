@@ -124,6 +124,7 @@ final class ExpressionCompiler {
   }
 
   private Code compileRegex(Expression.RegexLiteral regex) {
+    owner.reservePatternBytes(Regex.estimateBytes(regex.pattern()));
     try {
       return emitter.readArrayField(
           "constants", owner.addConstant(new Regex(regex.pattern(), regex.flags())));
@@ -163,7 +164,11 @@ final class ExpressionCompiler {
       }
       case "_value" -> emitter.convertValue(emitter.readField("value", Object.class), Object.class);
       case "doc" -> emitter.readField("doc", DocumentFields.class);
-      default -> emitter.readField(name.name(), Map.class);
+      default -> {
+        // Any use of the params other than a constant key can read [_source].
+        owner.readsSource |= owner.context.hasSourceParam();
+        yield emitter.readField(name.name(), Map.class);
+      }
     };
   }
 
@@ -197,6 +202,7 @@ final class ExpressionCompiler {
             assignment,
             previous,
             variable.type(),
+            false,
             value -> Code.createStatic(void.class, () -> scope.storeVariable(variable, value)));
       }
       case Expression.Property property when !property.isNullSafe() ->
@@ -220,16 +226,28 @@ final class ExpressionCompiler {
                         assignment,
                         emitter.callHelper(Access.class, "getElement", target, key),
                         Object.class,
+                        target.isDynamic(),
                         value ->
                             emitter.callHelper(Access.class, "setElement", target, key, value))));
   }
 
-  /** {@code current} reads the target, and {@code store} returns the code that writes it. */
+  /**
+   * {@code current} reads the target, and {@code store} returns the code that writes it. A member
+   * of a {@code def} has no declared type, to which the branches of a conditional could be
+   * converted.
+   */
   private Code assignValue(
-      Expression.Assignment assignment, Code current, Class<?> type, Function<Code, Code> store) {
+      Expression.Assignment assignment,
+      Code current,
+      Class<?> type,
+      boolean isMemberOfDef,
+      Function<Code, Code> store) {
     int offset = assignment.offset();
     if (assignment.operator().isEmpty()) {
-      Code value = compileInitializer(assignment.value(), type);
+      Code value =
+          isMemberOfDef
+              ? compileExpression(assignment.value())
+              : compileInitializer(assignment.value(), type);
       return scope.bindValue(
           offset,
           emitter.convertValue(value, type),

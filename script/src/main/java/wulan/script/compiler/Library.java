@@ -163,6 +163,15 @@ final class Library {
     return CONSTANTS.get(qualifiedName);
   }
 
+  /**
+   * Returns whether the result of {@code method} is an element of a container, of type {@code def}.
+   */
+  static boolean returnsDef(Method method) {
+    return method.getReturnType() == Object.class
+        && (method.getName().equals("get")
+            || method.getAnnotatedReturnType().isAnnotationPresent(Nullable.class));
+  }
+
   static boolean takesExecution(Method method) {
     return method.getParameterCount() > 0 && method.getParameterTypes()[0] == Execution.class;
   }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.script.compiler.Library.Namespace;
 import wulan.script.library.Access;
 import wulan.script.library.Conversions;
+import wulan.script.library.DocumentFields;
 import wulan.script.library.Execution;
 import wulan.script.library.FieldValues;
 import wulan.script.syntax.CompileException;
@@ -126,7 +127,7 @@ final class MemberCompiler {
           List<Code> arguments = new ArrayList<>();
           arguments.add(emitter.callHelper(Conversions.class, "checkReceiver", receiver, name));
           arguments.addAll(expressions.compileExpressions(call.arguments()));
-          Code result = emitter.callMethod(method, arguments);
+          Code result = callLibraryMethod(method, arguments);
           return receiver.isDynamic() ? markDynamic(result) : result;
         });
   }
@@ -163,8 +164,13 @@ final class MemberCompiler {
       throw CompileException.createUnsupported(
           call.offset(), "the current time in a bucket script");
     }
-    return emitter.callMethod(
+    return callLibraryMethod(
         getMethod(namespace, name, call, arguments), expressions.compileExpressions(arguments));
+  }
+
+  private Code callLibraryMethod(Method method, List<Code> arguments) {
+    Code result = emitter.callMethod(method, arguments);
+    return new Code(result.type(), Library.returnsDef(method), result.emitter());
   }
 
   private static Method getMethod(
@@ -283,10 +289,8 @@ final class MemberCompiler {
 
   private @Nullable Code findParam(int offset, String name) {
     if (name.equals("_source") && owner.context.hasSourceParam()) {
-      owner.readsSource = true;
       return null;
-    } else if (List.of("_source", "_fields", "_doc").contains(name)
-        && owner.context.hasVariable("doc")) {
+    } else if (DocumentFields.PARAM_NAMES.contains(name) && owner.context.hasVariable("doc")) {
       throw CompileException.createUnsupported(
           offset, "[params." + name + "] in this kind of script");
     } else if (!owner.context.hasConstantParams()) {

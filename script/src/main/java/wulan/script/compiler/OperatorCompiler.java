@@ -112,9 +112,17 @@ final class OperatorCompiler {
         || right.type() == double.class;
   }
 
+  private static boolean isStaticReference(Code operand) {
+    return !operand.isDynamic() && !operand.type().isPrimitive();
+  }
+
   private Code compileArithmetic(String operator, Code left, Code right) {
     if (operator.equals("+") && !(left.isNumeric() && right.isNumeric())) {
-      return emitter.callHelper(Operators.class, "addValues", left, right);
+      Code sum = emitter.callHelper(Operators.class, "addValues", left, right);
+      // An operand of a static reference type makes the result a String.
+      return isStaticReference(left) || isStaticReference(right)
+          ? Code.createStatic(String.class, sum.emitter())
+          : sum;
     } else if (!hasPrimitiveType(left, right)) {
       return callOperator("computeArithmetic", operator.charAt(0), left, right);
     }

@@ -10,6 +10,7 @@ import wulan.script.library.FieldValues;
  *
  * @param fieldNames the doc fields with constant names, which have {@code fieldKinds}
  * @param paramNames the params with constant names, which have {@code paramTypes}
+ * @param patternBytes the estimated heap of the regex literals
  */
 public record ScriptClass(
     Constructor<? extends Execution> constructor,
@@ -19,7 +20,8 @@ public record ScriptClass(
     List<String> paramNames,
     List<Class<?>> paramTypes,
     boolean readsScore,
-    boolean readsSource) {
+    boolean readsSource,
+    long patternBytes) {
   /** Returns whether the code is valid for {@code bindings}. */
   public boolean matchesBindings(Bindings bindings) {
     for (int i = 0; i < fieldNames.size(); i++) {

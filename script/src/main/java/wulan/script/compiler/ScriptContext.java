@@ -29,7 +29,7 @@ public enum ScriptContext {
   }
 
   /** Returns whether all runs have the same params. */
-  boolean hasConstantParams() {
+  public boolean hasConstantParams() {
     return hasVariable("doc");
   }
 

@@ -90,7 +90,10 @@ final class StatementCompiler {
               });
       case Statement.Declaration declaration -> compileDeclaration(declaration);
       case Statement.Evaluation(_, Expression expression) -> {
-        Code value = expressions.compileInitializer(expression, isLast ? returnType : Object.class);
+        Code value =
+            isLast && returnType.isPrimitive()
+                ? expressions.compileInitializer(expression, returnType)
+                : expressions.compileExpression(expression);
         if (isLast && value.type() != void.class) {
           emitReturn(value);
         } else {

@@ -33,8 +33,10 @@ public final class Access {
     return map;
   }
 
-  public static @Nullable Object getProperty(@Nullable Object target, String name) {
+  public static @Nullable Object getProperty(
+      Execution execution, @Nullable Object target, String name) {
     if (target instanceof Map<?, ?> map) {
+      execution.countLookup(map.size());
       return map.get(name);
     }
     throw Conversions.createUnsupported("the field [" + name + "]", target);
@@ -43,9 +45,9 @@ public final class Access {
   public static @Nullable Object getElement(
       Execution execution, @Nullable Object target, @Nullable Object key) {
     if (target instanceof DocumentFields fields) {
-      return fields.get(Values.checkKey(execution, key));
+      return fields.get(Values.checkKey(execution, 0, key));
     } else if (target instanceof Map<?, ?> map) {
-      return map.get(Values.checkKey(execution, key));
+      return map.get(Values.checkKey(execution, map.size(), key));
     } else if (target instanceof List<?> list) {
       return list.get(resolveIndex(list, key));
     }

@@ -18,7 +18,7 @@ public final class CollectionMethods {
   static boolean containsElement(
       Execution execution, Collection<?> target, @Nullable Object element) {
     return target instanceof Set<?> set
-        ? set.contains(checkKey(execution, element))
+        ? set.contains(checkKey(execution, set.size(), element))
         : findElement(execution, target, element) >= 0;
   }
 
@@ -47,7 +47,7 @@ public final class CollectionMethods {
   public static boolean add(
       Execution execution, Collection<@Nullable Object> target, @Nullable Object element) {
     boolean isSet = target instanceof Set;
-    boolean isAdded = target.add(isSet ? checkKey(execution, element) : element);
+    boolean isAdded = target.add(isSet ? checkKey(execution, target.size(), element) : element);
     execution.allocateBytes(!isAdded ? 0 : isSet ? Values.ENTRY_BYTES : Values.ELEMENT_BYTES);
     return isAdded;
   }
@@ -77,9 +77,9 @@ public final class CollectionMethods {
   /** Takes an index on a list, and a key on a map or a set. */
   public static @Nullable Object remove(Execution execution, Object target, @Nullable Object key) {
     if (target instanceof Map<?, ?> map) {
-      return map.remove(checkKey(execution, key));
+      return map.remove(checkKey(execution, map.size(), key));
     } else if (target instanceof Set<?> set) {
-      return set.remove(checkKey(execution, key));
+      return set.remove(checkKey(execution, set.size(), key));
     }
     List<?> list = requireType(target, List.class);
     int index = Conversions.toInt(key);
@@ -113,9 +113,12 @@ public final class CollectionMethods {
         .clear();
   }
 
-  /** Returns a copy, so that no chain of views can grow. */
+  /**
+   * Returns a view. A change of its size updates each enclosing view, whose number its bytes bound.
+   */
   public static Object subList(Execution execution, List<?> target, int from, int to) {
-    return Access.createList(execution, target.subList(from, to).toArray());
+    execution.allocateBytes(8 * Values.OBJECT_BYTES);
+    return target.subList(from, to);
   }
 
   /** A null {@code comparator} stands for the natural order. */
@@ -196,7 +199,7 @@ public final class CollectionMethods {
       @Nullable Object key,
       @Nullable Object value) {
     int oldSize = target.size();
-    Object previous = target.put(checkKey(execution, key), value);
+    Object previous = target.put(checkKey(execution, target.size(), key), value);
     execution.allocateBytes(Values.ENTRY_BYTES * (target.size() - oldSize));
     return previous;
   }
@@ -212,7 +215,7 @@ public final class CollectionMethods {
       Map<@Nullable Object, @Nullable Object> target,
       @Nullable Object key,
       @Nullable Object value) {
-    Object previous = target.get(checkKey(execution, key));
+    Object previous = target.get(checkKey(execution, target.size(), key));
     return previous != null ? previous : put(execution, target, key, value);
   }
 
@@ -221,7 +224,7 @@ public final class CollectionMethods {
       Map<@Nullable Object, @Nullable Object> target,
       @Nullable Object key,
       Lambda factory) {
-    Object value = target.get(checkKey(execution, key));
+    Object value = target.get(checkKey(execution, target.size(), key));
     if (value == null && (value = factory.applyTo(key)) != null) {
       put(execution, target, key, value);
     }
@@ -234,7 +237,7 @@ public final class CollectionMethods {
       @Nullable Object key,
       Object value,
       Lambda combiner) {
-    Object previous = target.get(checkKey(execution, key));
+    Object previous = target.get(checkKey(execution, target.size(), key));
     Object merged = previous == null ? value : combiner.applyTo(previous, value);
     if (merged == null) {
       target.remove(key);
@@ -250,7 +253,8 @@ public final class CollectionMethods {
   }
 
   public static boolean containsKey(Execution execution, Map<?, ?> target, @Nullable Object key) {
-    return target.containsKey(checkKey(execution, key));
+    int entryCount = target instanceof DocumentFields ? 0 : target.size();
+    return target.containsKey(checkKey(execution, entryCount, key));
   }
 
   public static boolean containsValue(

@@ -24,7 +24,7 @@ public final class CommonMethods {
 
   public static int hashCode(Execution execution, Object target) {
     if (target instanceof String || target instanceof Number || target instanceof Boolean) {
-      Values.checkKey(execution, target);
+      Values.checkKey(execution, 0, target);
       return target.hashCode();
     }
     throw createUnsupported("[hashCode]", target);

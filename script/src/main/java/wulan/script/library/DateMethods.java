@@ -6,12 +6,14 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.Month;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.Temporal;
 import java.time.temporal.TemporalAccessor;
+import java.util.Locale;
 
 /** The methods of dates, instants, durations, units and formats. */
 public final class DateMethods {
@@ -19,7 +21,17 @@ public final class DateMethods {
   private static final long DATE_BYTES = 128;
 
   /** The value of {@code new Date()}. */
-  public record LegacyDate(long millis) {}
+  public record LegacyDate(long millis) {
+    private static final DateTimeFormatter FORMAT =
+        DateTimeFormatter.ofPattern("EEE MMM dd HH:mm:ss 'UTC' y", Locale.US)
+            .withZone(ZoneOffset.UTC);
+
+    /** Returns the text of a {@code java.util.Date} in UTC. */
+    @Override
+    public String toString() {
+      return FORMAT.format(Instant.ofEpochMilli(millis));
+    }
+  }
 
   /** A {@code DateTimeFormatter} and the steps of one use. */
   public record DateFormat(DateTimeFormatter formatter, long stepCount) {}

@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The variable {@code doc}: the doc values of the current document. Used by one thread. */
 public abstract class DocumentFields extends AbstractMap<String, FieldValues> {
+  /** The params through which OpenSearch gives a script its document. */
+  public static final Set<String> PARAM_NAMES = Set.of("_source", "_fields", "_doc");
+
   /** Throws an {@link IllegalArgumentException} unless {@code name} is mapped with doc values. */
   public abstract FieldValues getField(String name);
 

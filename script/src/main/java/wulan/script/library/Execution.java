@@ -8,8 +8,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.regex.Matcher;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.memory.TaskMemory;
+import wulan.runtime.regex.BoundedPattern;
 import wulan.runtime.regex.StepBudget;
 
 /**
@@ -27,6 +29,9 @@ public abstract class Execution {
   public static final int MAX_DEPTH = 100;
 
   private static final int STEPS_PER_CHECK = 1 << 12;
+
+  /** At this rate, lookups visit at most a million entries between two checks. */
+  private static final int ENTRIES_PER_WORST_CASE_STEP = 256;
 
   /** At this rate, {@link #MAX_STEP_COUNT} is 2 s of CPU time. */
   private static final long CPU_NANOS_PER_STEP = 40;
@@ -58,9 +63,6 @@ public abstract class Execution {
   /** The source offset of the current statement. */
   public int position;
 
-  /** A lower limit of the steps of a run's regular expressions, which no check interrupts. */
-  public long maxRegexStepCount = Long.MAX_VALUE;
-
   private List<String> fieldNames = List.of();
   private @Nullable FieldValues[] fields = {};
   private long nowMillis;
@@ -75,10 +77,12 @@ public abstract class Execution {
   /** The thread's CPU time at the run's first measurement, or -1. */
   private long runStartCpuNanos;
 
+  /** The work of the run's hash lookups if all of their keys collided, in steps. */
+  private long worstCaseLookupStepCount;
+
   private long allocatedBytes;
   private long reservedBytes;
   private int depth;
-  private @Nullable StepBudget regexBudget;
   private @Nullable Map<String, Object> memoizedValues;
 
   /**
@@ -111,9 +115,9 @@ public abstract class Execution {
   public final void beginRun() {
     runStartStepCount = stepCount;
     runStartCpuNanos = -1;
+    worstCaseLookupStepCount = 0;
     allocatedBytes = 0;
     depth = 0;
-    regexBudget = null;
   }
 
   /** Releases the memory of the run. */
@@ -147,6 +151,17 @@ public abstract class Execution {
   }
 
   /**
+   * Counts a lookup in a hash table of {@code entryCount} entries. It visits all of them if their
+   * keys collide, so the next check of the CPU time comes earlier, though the lookup is one step.
+   */
+  final void countLookup(int entryCount) {
+    long worstCaseStepCount = entryCount / ENTRIES_PER_WORST_CASE_STEP;
+    worstCaseLookupStepCount += worstCaseStepCount;
+    nextCheckStepCount -= worstCaseStepCount;
+    countSteps(1);
+  }
+
+  /**
    * Raises the step count to the run's CPU time. An operation on a hash table counts as a few
    * steps, but visits the whole table if that is nearly empty or its keys collide.
    */
@@ -162,9 +177,13 @@ public abstract class Execution {
   }
 
   private void checkSteps() {
-    if (stepCount - runStartStepCount >= STEPS_PER_CHECK) {
+    if (stepCount - runStartStepCount + worstCaseLookupStepCount >= STEPS_PER_CHECK) {
       countCpuTime();
     }
+    checkStepLimit();
+  }
+
+  private void checkStepLimit() {
     if (stepCount - runStartStepCount > MAX_STEP_COUNT) {
       throw new IllegalArgumentException(
           "the script exceeds the limit of " + MAX_STEP_COUNT + " steps or 2 s of CPU time");
@@ -211,18 +230,20 @@ public abstract class Execution {
     return doc;
   }
 
-  /** Returns the budget that all regular expressions of the run share. */
-  final StepBudget getRegexBudget() {
-    if (regexBudget == null) {
-      regexBudget = StepBudget.createShared(StepBudget.Origin.REQUEST);
-      regexBudget.limitSteps(maxRegexStepCount);
-    }
-    return regexBudget;
-  }
-
-  /** Returns whether a regular expression of the last run was stopped at a limit. */
-  public final boolean isRegexBudgetExceeded() {
-    return regexBudget != null && regexBudget.isExceeded();
+  /** Returns the result of {@code operation}, whose steps count in the run while it matches. */
+  final <T> T applyMatcher(BoundedPattern pattern, String text, Function<Matcher, T> operation) {
+    StepBudget budget = StepBudget.createShared(StepBudget.Origin.REQUEST);
+    long startStepCount = stepCount;
+    // A deeply nested match continues on another thread, so this does not read the CPU time.
+    budget.setProgressListener(
+        matchStepCount -> {
+          stepCount = startStepCount + matchStepCount;
+          checkStepLimit();
+        });
+    T result = pattern.applyMatcher(text, budget, operation);
+    stepCount = startStepCount;
+    countSteps(budget.getUsedStepCount());
+    return result;
   }
 
   /** Returns what {@code parser} gives for {@code text}, which is usually equal in every run. */

@@ -14,6 +14,11 @@ public final class Regex {
   /** Longer patterns take milliseconds to compile. */
   private static final int MAX_PATTERN_LENGTH = 4096;
 
+  /** A pattern is compiled twice, and each character class has a table of 256 booleans. */
+  private static final int BYTES_PER_CHARACTER_CLASS = 640;
+
+  private static final int BYTES_PER_CHARACTER = 128;
+
   private static final String FLAG_LETTERS = "ilmsUux";
   private static final int[] FLAGS = {
     Pattern.CASE_INSENSITIVE,
@@ -27,6 +32,7 @@ public final class Regex {
 
   private final BoundedPattern pattern;
   private final int groupCount;
+  private final String source;
 
   /** Throws an {@link IllegalArgumentException} if the pattern or a flag is invalid. */
   public Regex(String source, String flagLetters) {
@@ -44,8 +50,20 @@ public final class Regex {
       }
       flags |= FLAGS[index];
     }
+    this.source = source;
     pattern = BoundedPattern.compilePattern(source, flags);
     groupCount = pattern.getGroupCount();
+  }
+
+  /** Estimates the heap of the pattern that {@code source} compiles to. */
+  public static long estimateBytes(String source) {
+    return (long) BYTES_PER_CHARACTER * source.length()
+        + BYTES_PER_CHARACTER_CLASS * source.chars().filter(character -> character == '[').count();
+  }
+
+  @Override
+  public String toString() {
+    return source;
   }
 
   /** The state of {@code Pattern.matcher}. */
@@ -62,19 +80,17 @@ public final class Regex {
 
     private boolean findMatch(Execution execution, Function<Matcher, Boolean> search) {
       execution.allocateBytes(Values.OBJECT_BYTES * (4L + regex.groupCount));
-      long stepCount = execution.getRegexBudget().getUsedStepCount();
       List<MatchResult> results =
-          regex.pattern.applyMatcher(
+          execution.applyMatcher(
+              regex.pattern,
               text,
-              execution.getRegexBudget(),
               matcher -> search.apply(matcher) ? List.of(matcher.toMatchResult()) : List.of());
-      execution.countSteps(execution.getRegexBudget().getUsedStepCount() - stepCount);
       match = results.isEmpty() ? null : results.getFirst();
       if (match != null) {
         Values.allocateString(execution, match.end() - match.start());
+        // After an empty match, the next search starts one character later.
+        nextOffset = Math.max(match.end(), match.start() + 1);
       }
-      // After an empty match, the next search starts one character later.
-      nextOffset = match == null ? text.length() + 1 : Math.max(match.end(), match.start() + 1);
       return match != null;
     }
 
@@ -141,10 +157,10 @@ public final class Regex {
 
   private static String replaceMatches(
       Execution execution,
-      TextMatcher original,
+      TextMatcher matcher,
       int limit,
       Function<TextMatcher, @Nullable Object> replacer) {
-    TextMatcher matcher = new TextMatcher(original.regex, original.text);
+    matcher.nextOffset = 0;
     Values.allocateString(execution, 2L * matcher.text.length());
     StringBuilder result = new StringBuilder();
     int copiedLength = 0;

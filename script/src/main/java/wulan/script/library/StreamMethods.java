@@ -56,7 +56,7 @@ public final class StreamMethods {
   }
 
   public static Object limit(Execution execution, List<?> target, long count) {
-    return CollectionMethods.subList(execution, target, 0, (int) Math.min(count, target.size()));
+    return stream(execution, target.subList(0, (int) Math.min(count, target.size())));
   }
 
   public static long count(List<?> target) {

@@ -1,5 +1,9 @@
 package wulan.script.library;
 
+import java.time.ZoneId;
+import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalAmount;
+import java.time.temporal.TemporalUnit;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
@@ -34,8 +38,12 @@ public final class Values {
     return text;
   }
 
-  /** Returns {@code key}, which must be a value whose hash code takes no recursion. */
-  static @Nullable Object checkKey(Execution execution, @Nullable Object key) {
+  /**
+   * Counts a lookup among {@code entryCount} entries, and returns {@code key}, which must be a
+   * value whose hash code takes no recursion.
+   */
+  static @Nullable Object checkKey(Execution execution, int entryCount, @Nullable Object key) {
+    execution.countLookup(entryCount);
     if (key instanceof String text) {
       execution.countSteps(text.length() >> 3);
     } else if (isContainer(key)) {
@@ -63,13 +71,14 @@ public final class Values {
               first.size() == second.size() && areElementsEqual(execution, first, second);
           case Set<?> first when right instanceof Set<?> second ->
               first.size() == second.size()
-                  && first.stream().allMatch(key -> second.contains(checkKey(execution, key)));
+                  && first.stream()
+                      .allMatch(key -> second.contains(checkKey(execution, second.size(), key)));
           case Map<?, ?> first when right instanceof Map<?, ?> second ->
               first.size() == second.size()
                   && first.entrySet().stream()
                       .allMatch(
                           entry ->
-                              second.containsKey(checkKey(execution, entry.getKey()))
+                              second.containsKey(checkKey(execution, second.size(), entry.getKey()))
                                   && areEqual(
                                       execution, entry.getValue(), second.get(entry.getKey())));
           case Map.Entry<?, ?> first when right instanceof Map.Entry<?, ?> second ->
@@ -109,11 +118,31 @@ public final class Values {
     } else if (!isContainer(value)) {
       // Printing a double or a date takes as long as many other steps.
       execution.countSteps(32);
-      return countString(execution, String.valueOf(value));
+      return countString(execution, String.valueOf(checkPrintable(value)));
     }
     StringBuilder text = new StringBuilder();
     appendValue(execution, text, value);
     return text.toString();
+  }
+
+  /** The text of any other object has an address or a class name, which differ from Painless. */
+  private static @Nullable Object checkPrintable(@Nullable Object value) {
+    return switch (value) {
+      case null -> null;
+      case Number _,
+          Boolean _,
+          Character _,
+          CharSequence _,
+          TemporalAccessor _,
+          TemporalAmount _,
+          TemporalUnit _,
+          ZoneId _,
+          DateMethods.LegacyDate _,
+          Point _,
+          Regex _ ->
+          value;
+      default -> throw Conversions.createUnsupported("the conversion to a string", value);
+    };
   }
 
   static void appendValue(Execution execution, StringBuilder text, @Nullable Object value) {

@@ -65,9 +65,21 @@ final class RefinementPhase implements SearchPhase {
             attempt.targets.contextId() == 0 || attempt.getFailureCount() > restartFailureCount);
     SearchBody body = attempt.shardRequest.body();
     attempt.reduceResults(
-        attempt.hasLargeResults() || fillsEmptyChildren(body.aggregations()),
+        attempt.hasLargeResults()
+            || fillsEmptyChildren(body.aggregations())
+            || hasBucketScript(body.aggregations()),
         results -> reduceAggregations(body, results, options),
         this::applyReduction);
+  }
+
+  private static boolean hasBucketScript(List<Aggregation> aggregations) {
+    for (Aggregation aggregation : aggregations) {
+      if (aggregation.type() instanceof AggregationType.BucketScript
+          || hasBucketScript(aggregation.children())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** A histogram adds empty buckets, whose children can be far larger than the nodes' results. */
