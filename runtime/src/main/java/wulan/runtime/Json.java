@@ -1,25 +1,23 @@
 package wulan.runtime;
 
-import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.StreamReadConstraints;
-import com.fasterxml.jackson.core.StreamReadFeature;
-import com.fasterxml.jackson.core.json.JsonReadFeature;
+import com.fasterxml.jackson.core.StreamWriteConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.util.function.IntSupplier;
 import java.util.regex.Pattern;
 
-/** The one JSON configuration: duplicate keys, trailing tokens and deep nesting are errors. */
+/**
+ * The JSON configurations. A client's input is parsed within limits, and what a node has accepted
+ * or written is parsed without them. Duplicate keys and trailing tokens are errors in all of them.
+ */
 public final class Json {
-  /**
-   * Above every value of {@link Limit#JSON_DEPTH}, so that stored JSON stays readable when it is
-   * lowered.
-   */
-  private static final int MAX_STORED_DEPTH = 256;
+  /** Above every value of {@link Limit#JSON_DEPTH}, with room for the levels around a document. */
+  private static final int MAX_ENVELOPE_DEPTH = 256;
 
   private static final int HEAP_BYTES_PER_NODE = 80;
 
@@ -28,26 +26,30 @@ public final class Json {
       Pattern.compile(
           ": enable `?Json[\\w.]+`? to allow|, from `Stream\\w+\\.\\w+\\(\\)`| \\(not recognized as one since [^)]*\\)");
 
+  /** Reads whatever it can write. It is for stored data and messages, and not for client input. */
   public static final ObjectMapper MAPPER =
-      new ObjectMapper(
-              JsonFactory.builder()
-                  .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-                  .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
-                  .enable(JsonReadFeature.ALLOW_JAVA_COMMENTS)
-                  .streamReadConstraints(
-                      StreamReadConstraints.builder().maxNestingDepth(MAX_STORED_DEPTH).build())
-                  .build())
-          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+      createMapper(() -> StreamWriteConstraints.DEFAULT_MAX_DEPTH, false);
 
-  private static volatile ObjectMapper requestMapper = MAPPER;
+  /** Reads a client's JSON. */
+  public static final ObjectMapper REQUEST_MAPPER = createMapper(Limit.JSON_DEPTH::getCount, true);
+
+  /** Reads a client's JSON that encloses documents, whose depth their primary checks. */
+  public static final ObjectMapper ENVELOPE_MAPPER = createMapper(() -> MAX_ENVELOPE_DEPTH, true);
 
   private Json() {}
+
+  private static ObjectMapper createMapper(IntSupplier maxDepth, boolean limitsLengths) {
+    return new ObjectMapper(new BoundedJsonFactory(maxDepth, limitsLengths))
+        .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+  }
 
   public static ObjectNode createObject() {
     return MAPPER.createObjectNode();
   }
 
-  /** Parses one JSON value; blank input gives a missing node, and malformed input a 400. */
+  /**
+   * Parses one accepted JSON value; blank input gives a missing node, and malformed input a 400.
+   */
   public static JsonNode parseJson(byte[] bytes, int offset, int length) {
     try {
       return MAPPER.readTree(bytes, offset, length);
@@ -57,11 +59,11 @@ public final class Json {
   }
 
   /**
-   * As {@link #parseJson(byte[], int, int)}, within the depth limit of a client's JSON. Each
+   * As {@link #parseJson(byte[], int, int)}, within the limits of a client's JSON. Each
    * floating-point number is a {@link NumberLiteralNode}.
    */
   public static JsonNode parseRequest(byte[] bytes, int offset, int length) {
-    ObjectMapper mapper = getRequestMapper();
+    ObjectMapper mapper = REQUEST_MAPPER;
     try (JsonParser parser = mapper.createParser(bytes, offset, length);
         NumberLiteralNode.Factory factory = new NumberLiteralNode.Factory(parser)) {
       JsonNode tree = mapper.reader(factory).readTree(parser);
@@ -69,21 +71,6 @@ public final class Json {
     } catch (IOException exception) {
       throw toParseFailure(exception);
     }
-  }
-
-  /** Returns {@link #MAPPER} with the depth limit of a client's JSON. */
-  public static ObjectMapper getRequestMapper() {
-    ObjectMapper mapper = requestMapper;
-    int maxDepth = Limit.JSON_DEPTH.getCount();
-    if (mapper.getFactory().streamReadConstraints().getMaxNestingDepth() != maxDepth) {
-      mapper = MAPPER.copy();
-      mapper
-          .getFactory()
-          .setStreamReadConstraints(
-              StreamReadConstraints.builder().maxNestingDepth(maxDepth).build());
-      requestMapper = mapper;
-    }
-    return mapper;
   }
 
   /** Estimates the heap that a tree takes. */
@@ -125,12 +112,6 @@ public final class Json {
               + parseException.getOriginalMessage();
     }
     return new WulanException(
-        400,
-        "json_parse_exception",
-        PARSER_ADVICE
-            .matcher(
-                reason.replace(
-                    "`StreamReadConstraints.getMaxNestingDepth()`", Limit.JSON_DEPTH.toString()))
-            .replaceAll(""));
+        400, "json_parse_exception", PARSER_ADVICE.matcher(reason).replaceAll(""));
   }
 }

@@ -304,15 +304,19 @@ final class Connection extends ByteToMessageDecoder {
       close();
       return;
     } catch (RuntimeException exception) {
+      Rpc.Reply failedReply =
+          Rpc.replaceUndecodableReply(
+              new BinaryReader(bytes, messageOffset, length - messageOffset), exception);
       // A call registers its response types, so such a reply answers a call of the previous
       // process at this address.
-      if (exception instanceof MessageTypes.UnregisteredTypeException
-          && MessageTypes.hasType(
-              new BinaryReader(bytes, messageOffset, length - messageOffset), Rpc.Reply.class)) {
+      if (exception instanceof MessageTypes.UnregisteredTypeException && failedReply != null) {
         LOG.debug("dropping a reply from {} to an earlier process", sender.address());
       } else {
         LOG.warn(
             "dropping an undecodable message from {}: {}", sender.address(), exception.toString());
+      }
+      if (failedReply != null) {
+        network.scheduler.runTask(() -> network.dispatchMessage(sender, failedReply));
       }
       return;
     }

@@ -42,10 +42,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import wulan.runtime.Callback;
+import wulan.runtime.FailureKind;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.Unit;
+import wulan.runtime.WulanException;
 import wulan.runtime.codec.BinaryReader;
 import wulan.runtime.codec.BinaryWriter;
 import wulan.runtime.codec.FormatVersions;
@@ -190,6 +192,43 @@ class TransportTest {
     }
 
     assertThat(disconnectedAddresses).isEmpty();
+  }
+
+  /** Its constructor refuses a value on every thread while {@link #REFUSES_VALUES} is set. */
+  @TypeId(60071)
+  record FragileValue(int number) implements Request<FragileValue> {
+    static final AtomicBoolean REFUSES_VALUES = new AtomicBoolean();
+
+    FragileValue {
+      if (REFUSES_VALUES.get()) {
+        throw new IllegalArgumentException("number is refused");
+      }
+    }
+  }
+
+  @Test
+  void failsTheCallOfAnUndecodableReplyWithAnInternalError() throws IOException {
+    Node first = startNode(findFreeAddress());
+    Node second = startNode(findFreeAddress());
+    CompletableFuture.runAsync(
+            () ->
+                second
+                    .lane
+                    .rpc()
+                    .registerHandler(
+                        FragileValue.class,
+                        (_, request, reply) -> {
+                          FragileValue.REFUSES_VALUES.set(true);
+                          reply.onSuccess(request);
+                        }),
+            second.data::executeTask)
+        .join();
+
+    assertThatThrownBy(callNode(first, second.address, new FragileValue(1))::join)
+        .cause()
+        .isInstanceOfSatisfying(
+            WulanException.class,
+            failure -> assertThat(failure.getKind()).isEqualTo(FailureKind.INTERNAL_ERROR));
   }
 
   @Test

@@ -2,6 +2,7 @@ package wulan.engine.document;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ import wulan.engine.field.FieldHandler;
 import wulan.engine.field.FlatObjectHandler;
 import wulan.engine.field.NumberEncoding;
 import wulan.runtime.WulanException;
+import wulan.runtime.memory.TaskMemory;
 import wulan.runtime.regex.StepBudget;
 import wulan.state.index.IndexSettings;
 import wulan.state.mapping.DateFormat;
@@ -237,9 +239,19 @@ public final class SchemaField {
     return key == null ? "" : key + FlatObjectHandler.KEY_END;
   }
 
-  /** Returns {@code term} as the postings have it: after {@link #getTermPrefix}. */
+  /**
+   * Returns {@code term} as the postings have it: after {@link #getTermPrefix}. A query repeats the
+   * key in each of its terms, so the result counts in {@link TaskMemory}.
+   */
   public BytesRef addKey(BytesRef term) {
-    return key == null ? term : new BytesRef(getTermPrefix() + term.utf8ToString());
+    if (key == null) {
+      return term;
+    }
+    BytesRef prefix = new BytesRef(getTermPrefix());
+    TaskMemory.reserveBytes(prefix.length + term.length);
+    byte[] keyedTerm = Arrays.copyOf(prefix.bytes, prefix.length + term.length);
+    System.arraycopy(term.bytes, term.offset, keyedTerm, prefix.length, term.length);
+    return new BytesRef(keyedTerm);
   }
 
   /** Returns the path of the field's values in a source. */

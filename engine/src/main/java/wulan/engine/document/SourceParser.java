@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.engine.document.RefusalPolicy.Reason;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
+import wulan.runtime.memory.MemoryBudget;
 import wulan.runtime.regex.StepBudget;
 import wulan.state.mapping.FieldNames;
 import wulan.state.mapping.FieldType;
@@ -105,7 +106,7 @@ final class SourceParser {
       RefusalPolicy refusalPolicy,
       @Nullable DynamicFields dynamicFields) {
     SourceJson.readSource(
-        dynamicFields == null ? Json.MAPPER : Json.getRequestMapper(),
+        dynamicFields == null ? Json.MAPPER : Json.REQUEST_MAPPER,
         source,
         parser ->
             new SourceParser(schema, id, parser, valueParser, refusalPolicy, dynamicFields, null)
@@ -351,6 +352,9 @@ final class SourceParser {
         parser.skipChildren();
       }
     } catch (WulanException cause) {
+      if (dynamicFields != null && MemoryBudget.isTransientRejection(cause.getFailure())) {
+        throw cause; // The value can be valid, and the client retries a 429.
+      }
       if (!(scalar ? field.ignoreMalformed : field.ignoresObjects)
           && !isSkipped(Reason.REFUSED, containerOffset)) {
         throw createValueFailure(field, id, scalar ? parser.getText() : "{...}", cause);

@@ -4,7 +4,10 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.TreeSet;
 import org.apache.lucene.document.Document;
 import org.apache.lucene.document.SortedSetDocValuesField;
 import org.apache.lucene.search.Query;
@@ -17,6 +20,7 @@ import wulan.engine.document.ValueParser;
 import wulan.engine.query.QueryCompiler;
 import wulan.engine.query.TermUnionQuery;
 import wulan.engine.query.ValueQueries;
+import wulan.runtime.memory.TaskMemory;
 import wulan.state.mapping.DateFormat;
 import wulan.state.mapping.FieldType;
 
@@ -52,8 +56,14 @@ sealed class StringHandler extends FieldHandler permits ConstantKeywordHandler, 
 
   @Override
   public Query createTermsQuery(SchemaField field, List<?> values, QueryCompiler compiler) {
-    List<BytesRef> terms =
-        values.stream().map(value -> field.addKey(toTerm(field, value.toString()))).toList();
+    // Lucene does not sort a sorted set again. Its own sort reads a common key byte by byte.
+    Collection<BytesRef> terms =
+        field.getTermPrefix().isEmpty() ? new ArrayList<>(values.size()) : new TreeSet<>();
+    for (Object value : values) {
+      BytesRef term = toTerm(field, value.toString());
+      TaskMemory.reserveBytes(term.length);
+      terms.add(field.addKey(term));
+    }
     return field.isIndexed()
         ? TermUnionQuery.createSetQuery(field.getPath(), terms)
         : SortedSetDocValuesField.newSlowSetQuery(field.getPath(), terms);

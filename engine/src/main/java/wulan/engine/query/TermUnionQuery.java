@@ -1,7 +1,7 @@
 package wulan.engine.query;
 
 import java.io.IOException;
-import java.util.List;
+import java.util.Collection;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MultiTermQuery;
@@ -31,7 +31,7 @@ public final class TermUnionQuery extends Query {
     this.query = query;
   }
 
-  public static Query createSetQuery(String field, List<BytesRef> terms) {
+  public static Query createSetQuery(String field, Collection<BytesRef> terms) {
     return new TermInSetQuery(REWRITE, field, terms);
   }
 

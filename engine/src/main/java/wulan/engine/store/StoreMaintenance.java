@@ -51,6 +51,7 @@ final class StoreMaintenance implements Closeable {
   private static final long LARGE_WRITE_BYTES = 64 << 20;
 
   private static final long TICK_MILLIS = 500;
+  private static final int MAX_FLUSHES_PER_TICK = 128;
   private static final int WRITE_IDLE_TICK_COUNT = 4;
   private static final int MERGE_RETRY_TICK_COUNT = 120;
   private static final int FLUSH_RETRY_TICK_COUNT = 4;
@@ -118,6 +119,7 @@ final class StoreMaintenance implements Closeable {
           excessGarbageBytes =
               shards.stream().mapToLong(shard -> shard.collector.computeExcessBytes()).sum();
           shards.forEach(Shard::handleTick);
+          scheduleExcessFlushes();
         });
   }
 
@@ -187,7 +189,19 @@ final class StoreMaintenance implements Closeable {
         .forEach(ExecutorService::shutdown);
   }
 
-  private void scheduleLargestFlush() {
+  /** Searches enlarge tails too, and no write may follow them. */
+  private void scheduleExcessFlushes() {
+    for (int count = 0;
+        count < MAX_FLUSHES_PER_TICK && usedBytes.get() > limits.tailBudgetBytes();
+        count++) {
+      if (!scheduleLargestFlush()) {
+        return;
+      }
+    }
+  }
+
+  /** Returns whether the tails without a scheduled flush have exceeded the budget. */
+  private boolean scheduleLargestFlush() {
     long unscheduledBytes = 0;
     Shard largest = null;
     for (Shard shard : shards) {
@@ -200,7 +214,9 @@ final class StoreMaintenance implements Closeable {
     }
     if (largest != null && unscheduledBytes > limits.tailBudgetBytes()) {
       largest.scheduleFlush();
+      return true;
     }
+    return false;
   }
 
   private ExecutorService createPool(String namePrefix, int threadCount) {
@@ -394,7 +410,7 @@ final class StoreMaintenance implements Closeable {
     /** Called when the store applies no more operations. */
     void unregisterShard() {
       shards.remove(this);
-      usage.updateTail(0, 0);
+      usage.dropTail();
       usage.releaseSealed();
     }
 

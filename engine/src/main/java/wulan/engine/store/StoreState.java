@@ -206,6 +206,7 @@ final class StoreState {
     appliedSeqNo = isCatchUp ? appliedSeqNo : previousSeqNo;
     elapsedMillis = operations.getLast().elapsedMillis();
     uncommittedValueBytes = appender.getUncommittedBytes();
+    tail.setGrowthListener(usage.getGrowthListener());
     usage.updateTail(tail.getMemoryBytes() + appender.getUnwrittenBytes(), tail.getDocCount());
   }
 

@@ -3,13 +3,11 @@ package wulan.engine.store;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import wulan.runtime.memory.MemoryBudget;
 import wulan.runtime.memory.NodeMemory;
 
-/**
- * The heap that one store's tail segments use, as a part of the node's total. Updates come from one
- * thread at a time; any thread reads.
- */
+/** The heap that one store's tail segments use, as a part of the node's total. Thread-safe. */
 final class TailUsage {
   /** Old snapshots also keep the arrays that a tail has outgrown, and their orders of its terms. */
   private static final int PINNED_SIZE_FACTOR = 2;
@@ -21,6 +19,19 @@ final class TailUsage {
   private final AtomicLong sealedBytes = new AtomicLong();
   private volatile long activeBytes;
   private volatile int activeDocCount;
+  private GrowthListener growthListener = new GrowthListener();
+
+  /** Counts what searches add to the active tail, until that is sealed or dropped. */
+  private final class GrowthListener implements LongConsumer {
+    @Override
+    public void accept(long byteCount) {
+      synchronized (TailUsage.this) {
+        if (growthListener == this) {
+          updateTail(activeBytes + byteCount, activeDocCount);
+        }
+      }
+    }
+  }
 
   TailUsage(MemoryBudget heap, AtomicLong nodeBytes, AtomicLong nodePinnedBytes) {
     this.heap = heap;
@@ -41,7 +52,18 @@ final class TailUsage {
     return activeDocCount;
   }
 
-  void updateTail(long bytes, int docCount) {
+  /** Returns the listener for the tail that is now active. */
+  synchronized LongConsumer getGrowthListener() {
+    return growthListener;
+  }
+
+  /** Ends the count of the active tail of a store that applies no more operations. */
+  synchronized void dropTail() {
+    updateTail(0, 0);
+    growthListener = new GrowthListener();
+  }
+
+  synchronized void updateTail(long bytes, int docCount) {
     addNodeBytes(bytes - activeBytes);
     activeBytes = bytes;
     activeDocCount = docCount;
@@ -51,7 +73,8 @@ final class TailUsage {
    * Keeps counting the active tail, which is about to be flushed, until {@link #releaseSealed}, and
    * counts it as pinned until the returned action runs.
    */
-  Runnable sealTail() {
+  synchronized Runnable sealTail() {
+    growthListener = new GrowthListener();
     PinnedTail tail = new PinnedTail(activeBytes);
     unflushedTails.add(tail);
     sealedBytes.addAndGet(tail.byteCount);

@@ -142,7 +142,7 @@ final class BulkParser {
   /** Tells a missing document from a blank line between an action and its document. */
   private boolean isActionLine() {
     try {
-      JsonNode line = Json.parseJson(body, lineStart, lineEnd - lineStart);
+      JsonNode line = Json.parseRequest(body, lineStart, lineEnd - lineStart);
       return line.size() == 1
           && OPERATIONS.stream().anyMatch(operation -> line.path(operation).isObject());
     } catch (WulanException _) {
@@ -153,7 +153,7 @@ final class BulkParser {
   private WriteSpec parseActionLine() {
     parameterFailure = null;
     try (JsonParser parser =
-        Json.MAPPER.getFactory().createParser(body, lineStart, lineEnd - lineStart)) {
+        Json.REQUEST_MAPPER.createParser(body, lineStart, lineEnd - lineStart)) {
       expectToken(parser, JsonToken.START_OBJECT);
       expectToken(parser, JsonToken.FIELD_NAME);
       if (!OPERATIONS.contains(parser.currentName())) {

@@ -46,7 +46,7 @@ final class UpdateParser {
     boolean detectNoop = true;
     Script script = null;
     boolean scriptedUpsert = false;
-    try (JsonParser parser = Json.MAPPER.getFactory().createParser(body)) {
+    try (JsonParser parser = Json.ENVELOPE_MAPPER.createParser(body)) {
       JsonToken firstToken = parser.nextToken();
       if (firstToken != null && firstToken != JsonToken.START_OBJECT) {
         throw createError(parser, "the body must be a JSON object");

@@ -2,10 +2,8 @@ package wulan.rest.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -43,13 +41,6 @@ record ResponseFormat(boolean pretty, @Nullable FilterPath filterPath) {
       AsciiString.cached(
           "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; "
               + "base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'");
-
-  /** Reads back a rendered response. */
-  private static final JsonFactory RESPONSE_READER =
-      JsonFactory.builder()
-          .streamReadConstraints(
-              StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build())
-          .build();
 
   /** Writes a body. */
   @FunctionalInterface
@@ -160,7 +151,10 @@ record ResponseFormat(boolean pretty, @Nullable FilterPath filterPath) {
   private static boolean copyJson(
       InputStream input, JsonGenerator generator, BooleanSupplier condition) throws IOException {
     try (JsonParser parser =
-        RESPONSE_READER.createParser(input).disable(JsonParser.Feature.AUTO_CLOSE_SOURCE)) {
+        Json.MAPPER
+            .createParser(input)
+            .disable(JsonParser.Feature.AUTO_CLOSE_SOURCE)
+            .disable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)) {
       while (parser.nextToken() != null) {
         if (!condition.getAsBoolean()) {
           return false;

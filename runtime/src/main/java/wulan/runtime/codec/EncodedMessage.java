@@ -69,6 +69,14 @@ public final class EncodedMessage {
     }
   }
 
+  /** Returns a reader at the type ID of a message that has arrived from another node. */
+  public BinaryReader createReader() {
+    ByteBuffer encoded = requireNonNull(bytes);
+    BinaryReader reader = new BinaryReader(encoded.array(), encoded.arrayOffset(), encoded.limit());
+    reader.readInt(); // The format version.
+    return reader;
+  }
+
   /** Returns the number of bytes that a receiver holds. */
   public int getEncodedSize() {
     ByteBuffer encoded = bytes;

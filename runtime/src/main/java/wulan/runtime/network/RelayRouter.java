@@ -93,9 +93,12 @@ public final class RelayRouter {
     Message message;
     try {
       message = encoded.decodeMessage(Message.class);
-    } catch (WulanException _) {
-      // The transport also drops an undecodable message. A probe reports the call as lost.
-      return;
+    } catch (WulanException failure) {
+      // The transport also drops any other undecodable message. A probe reports its call as lost.
+      message = Rpc.replaceUndecodableReply(encoded.createReader(), failure);
+      if (message == null) {
+        return;
+      }
     }
     if (message instanceof RelayTransfers.TransferMessage part) {
       // Probes and their replies are queued behind a transfer, so its progress verifies the relay.

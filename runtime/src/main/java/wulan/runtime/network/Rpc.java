@@ -20,6 +20,7 @@ import wulan.runtime.Invariants;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.WulanException;
+import wulan.runtime.codec.BinaryReader;
 import wulan.runtime.codec.MessageTypes;
 import wulan.runtime.codec.TypeId;
 import wulan.runtime.task.Scheduler;
@@ -236,6 +237,27 @@ public final class Rpc {
    */
   public static boolean isTransportFailure(WulanException failure) {
     return failure.hasType(TIMEOUT) || failure.hasType(DISCONNECTED);
+  }
+
+  /**
+   * Returns the reply that fails the call of an undecodable message, so that the call is not
+   * repeated as a lost one. {@code reader} is at the start of the message. Returns null unless that
+   * is a {@link Reply}.
+   */
+  public static @Nullable Reply replaceUndecodableReply(BinaryReader reader, Exception cause) {
+    try {
+      return MessageTypes.hasType(reader, Reply.class)
+          ? new Reply(
+              reader.readLong(),
+              null,
+              new Failure(
+                  500,
+                  "transport_serialization_exception",
+                  "cannot decode the response of another node: " + cause))
+          : null;
+    } catch (RuntimeException _) {
+      return null;
+    }
   }
 
   /** Registers the one handler of {@code type} and, if it is sealed, of all its subtypes. */

@@ -283,6 +283,26 @@ class SearchMemoryApiTest {
   }
 
   @Test
+  void countsTheKeyOfAFlatObjectInEachTerm() {
+    cluster.sendExpecting(
+        200,
+        "PUT",
+        "/flat",
+        """
+        {'settings': {'number_of_replicas': 0},
+         'mappings': {'properties': {'query': {'type': 'percolator'}, 'attributes': {'type': 'flat_object'}}}}
+        """);
+    String body =
+        "{'query':{'terms':{'attributes.%s':%s}}}"
+            .formatted("k".repeat(30_000), IntStream.range(0, 1_000).boxed().toList());
+
+    assertThat(cluster.sendExpecting(429, "POST", "/flat/_search", body).toString())
+        .contains("http.max_response_memory");
+    assertThat(cluster.sendExpecting(400, "PUT", "/flat/_doc/1", body).toString())
+        .contains("http.max_response_memory");
+  }
+
+  @Test
   void refusesMappingsThatExceedTheResponseSize() {
     String properties =
         IntStream.range(0, 900)

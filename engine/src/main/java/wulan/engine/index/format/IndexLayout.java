@@ -197,7 +197,7 @@ record IndexLayout(
     output.writeLong(offset);
   }
 
-  static IndexLayout readLayout(Section section) throws IOException {
+  static byte[] readEncodedLayout(Section section) throws IOException {
     long trailerOffset = section.getLength() - Long.BYTES;
     IndexInput input = section.openInput();
     input.seek(trailerOffset);
@@ -206,6 +206,11 @@ record IndexLayout(
     byte[] bytes = new byte[Math.toIntExact(trailerOffset - offset)];
     input.seek(offset);
     input.readBytes(bytes, 0, bytes.length);
+    return bytes;
+  }
+
+  /** Decodes a result of {@link #readEncodedLayout}. */
+  static IndexLayout decodeLayout(byte[] bytes, Section section) throws IOException {
     return CODEC.decodeVersioned(bytes, section.toString());
   }
 }

@@ -1,17 +1,18 @@
 package wulan.engine.index.format;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.FieldInfos;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.Column;
-import wulan.engine.index.FieldNumbers;
 import wulan.engine.index.Prefetcher;
 import wulan.engine.index.SegmentIndex;
 import wulan.engine.index.TermLookup;
@@ -19,55 +20,59 @@ import wulan.engine.store.file.Section;
 import wulan.engine.vector.VectorColumn;
 
 /**
- * The index in a segment file's section. It reads the section in place, and keeps only the {@link
- * IndexLayout} on the heap.
+ * The index in a segment file's section. It reads the section in place, and keeps only a {@link
+ * FieldTable} on the heap. The table of a segment with many more fields than documents would take
+ * more heap than the file has bytes, so such a segment keeps its encoded {@link IndexLayout}.
  */
 public final class StoredIndex implements SegmentIndex {
-  private final IndexLayout layout;
+  private static final int MIN_EVICTABLE_FIELD_COUNT = 128;
+
   private final Section section;
   private final int maxDoc;
-  private final FieldInfos fieldInfos;
-  private final FieldNumbers numbers;
+  private final List<String> sortFields;
+  private final Map<String, Float> filterShares;
   private final Map<String, VectorColumn> vectorColumns = new HashMap<>();
 
-  // By field number, and then null for a missing field.
-  private final @Nullable StoredColumn[] norms;
-  private final @Nullable StoredTerms[] terms;
-  private final @Nullable StoredColumn[] values;
+  // Exactly one of these is null.
+  private final @Nullable FieldTable residentTable;
+  private final FieldTable.@Nullable Evictable evictableTable;
 
   public StoredIndex(Section section) throws IOException {
-    layout = IndexLayout.readLayout(section);
+    byte[] encodedLayout = IndexLayout.readEncodedLayout(section);
+    IndexLayout layout = IndexLayout.decodeLayout(encodedLayout, section);
     this.section = section;
     maxDoc = layout.maxDoc();
-    FieldInfo[] infos = new FieldInfo[layout.fields().size()];
-    norms = new StoredColumn[infos.length + 1];
-    terms = new StoredTerms[infos.length + 1];
-    values = new StoredColumn[infos.length + 1];
-    for (int number = 0; number < infos.length; number++) {
-      IndexLayout.Field field = layout.fields().get(number);
-      infos[number] = field.createFieldInfo(number);
-      norms[number] = field.norms() == null ? null : new StoredColumn(section, field.norms());
-      terms[number] =
-          field.postings() == null
-              ? null
-              : new StoredTerms(section, infos[number], field.postings());
-      values[number] = field.values() == null ? null : new StoredColumn(section, field.values());
-    }
+    sortFields = layout.sortFields();
+    filterShares = layout.filterShares();
     for (IndexLayout.VectorParts parts : layout.vectors()) {
       vectorColumns.put(parts.field(), new StoredVectors(section, parts));
     }
-    fieldInfos = new FieldInfos(infos);
-    numbers = FieldNumbers.getShared(fieldInfos);
+    boolean isEvictable = layout.fields().size() > Math.max(MIN_EVICTABLE_FIELD_COUNT, maxDoc);
+    residentTable = isEvictable ? null : new FieldTable(section, layout.fields());
+    evictableTable =
+        isEvictable ? new FieldTable.Evictable(() -> decodeTable(encodedLayout, section)) : null;
+  }
+
+  private static FieldTable decodeTable(byte[] encodedLayout, Section section) {
+    try {
+      return new FieldTable(section, IndexLayout.decodeLayout(encodedLayout, section).fields());
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  FieldTable getTable() {
+    return residentTable != null ? residentTable : requireNonNull(evictableTable).getTable();
   }
 
   /** Returns the fields that order the documents, most significant first. */
   public List<String> getSortFields() {
-    return layout.sortFields();
+    return sortFields;
   }
 
   /** Returns the {@link FilterStatistics#getShares} that the order was selected for. */
   public Map<String, Float> getFilterShares() {
-    return layout.filterShares();
+    return filterShares;
   }
 
   @Override
@@ -77,17 +82,19 @@ public final class StoredIndex implements SegmentIndex {
 
   @Override
   public FieldInfos getFieldInfos() {
-    return fieldInfos;
+    return getTable().infos;
   }
 
   @Override
   public @Nullable Column findColumn(String field) {
-    return values[numbers.findNumber(field)];
+    FieldTable table = getTable();
+    return table.values[table.numbers.findNumber(field)];
   }
 
   @Override
   public @Nullable Column findNorms(String field) {
-    return norms[numbers.findNumber(field)];
+    FieldTable table = getTable();
+    return table.norms[table.numbers.findNumber(field)];
   }
 
   @Override
@@ -97,19 +104,24 @@ public final class StoredIndex implements SegmentIndex {
 
   @Override
   public TermLookup startLookup(String field, BytesRef term) {
-    StoredTerms fieldTerms = terms[numbers.findNumber(field)];
+    FieldTable table = getTable();
+    StoredTerms fieldTerms = table.terms[table.numbers.findNumber(field)];
     return fieldTerms == null ? TermLookup.EMPTY : new StoredTerms.Lookup(fieldTerms, term);
   }
 
   @Override
   public void prefetchObjects(Prefetcher prefetcher) {
     MemorySegment memory = section.findMemory();
-    prefetcher.consumeValue(norms.length ^ terms.length ^ values.length);
+    if (residentTable != null) {
+      prefetcher.consumeValue(
+          residentTable.norms.length ^ residentTable.terms.length ^ residentTable.values.length);
+    }
     prefetcher.consumeValue(memory != null && memory.scope().isAlive() ? 1 : 0);
   }
 
   @Override
   public @Nullable Terms findTerms(String field) {
-    return terms[numbers.findNumber(field)];
+    FieldTable table = getTable();
+    return table.terms[table.numbers.findNumber(field)];
   }
 }

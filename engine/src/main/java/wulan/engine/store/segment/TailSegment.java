@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
 import org.apache.lucene.document.Document;
 import org.apache.lucene.document.NumericDocValuesField;
 import org.apache.lucene.util.ArrayUtil;
@@ -185,6 +186,11 @@ public final class TailSegment extends Segment {
       index.addDocument(document);
     }
     rootDocs.set(endDoc - 1);
+  }
+
+  /** See {@link DeferredIndex#setGrowthListener}. */
+  public void setGrowthListener(LongConsumer listener) {
+    index.setGrowthListener(listener);
   }
 
   public long getMemoryBytes() {

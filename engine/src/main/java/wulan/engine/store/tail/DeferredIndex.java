@@ -3,7 +3,9 @@ package wulan.engine.store.tail;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Queue;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.SegmentIndex;
 import wulan.runtime.Invariants;
@@ -30,6 +32,12 @@ public final class DeferredIndex {
 
   private static final int EAGER_DOC_COUNT = 256;
 
+  /** What a field takes once it has a value: its structures, their views and its FieldInfo. */
+  private static final int NEW_FIELD_BYTES = 1200;
+
+  /** The size of {@link #fieldHashes}. An index has at most 1,000 fields by default. */
+  private static final int FIELD_HASH_BITS = 13;
+
   /** The documents that were added before {@link #createView}. */
   public final class View {
     private final int docCount;
@@ -53,6 +61,14 @@ public final class DeferredIndex {
   private final Queue<AnalyzedDocument> pendingDocuments = new ArrayDeque<>();
   private final Queue<View> pendingViews = new ArrayDeque<>();
   private long pendingBytes;
+
+  /** The hashes of the field names of all documents, which take few cache lines. */
+  private final BitSet fieldHashes = new BitSet();
+
+  /** The fields that the documents have, including the pending ones. */
+  private int estimatedFieldCount;
+
+  private LongConsumer growthListener = _ -> {};
   private long indexBytes;
   private int measuredDocCount;
   private int eagerEndDoc;
@@ -66,6 +82,7 @@ public final class DeferredIndex {
   public synchronized void addDocument(AnalyzedDocument document) {
     pendingDocuments.add(document);
     pendingBytes += document.getMemoryBytes();
+    countNewFields(document);
     docCount++;
     if (inverting
         || docCount <= eagerEndDoc
@@ -73,6 +90,14 @@ public final class DeferredIndex {
         || pendingBytes >= MAX_PENDING_BYTES) {
       invertDocuments(docCount);
     }
+  }
+
+  /**
+   * Sets what receives each change of {@link #getMemoryBytes} that a reader causes. It runs on the
+   * reader's thread, and must not block.
+   */
+  public synchronized void setGrowthListener(LongConsumer listener) {
+    growthListener = listener;
   }
 
   /** For the thread that adds documents. */
@@ -89,12 +114,14 @@ public final class DeferredIndex {
     return view;
   }
 
+  /** Includes the fields that only pending documents have, since they dominate a small tail. */
   public synchronized long getMemoryBytes() {
     if (measuredDocCount != index.getDocCount()) {
       measuredDocCount = index.getDocCount();
       indexBytes = index.getMemoryBytes();
     }
-    return indexBytes + pendingBytes;
+    int pendingFieldCount = Math.max(0, estimatedFieldCount - index.getFieldCount());
+    return indexBytes + pendingBytes + (long) NEW_FIELD_BYTES * pendingFieldCount;
   }
 
   /** Returns how many documents no reader or batch has inverted yet. */
@@ -106,7 +133,26 @@ public final class DeferredIndex {
     if (pendingDocuments.size() < MIN_READER_BATCH_DOC_COUNT) {
       eagerEndDoc = docCount + EAGER_DOC_COUNT;
     }
+    long previousBytes = getMemoryBytes();
     invertDocuments(endDoc);
+    growthListener.accept(getMemoryBytes() - previousBytes);
+  }
+
+  private void countNewFields(AnalyzedDocument document) {
+    boolean hasNewField = false;
+    for (int valueIndex = 0; valueIndex < document.getValueCount(); valueIndex++) {
+      int hash = (document.getFieldName(valueIndex).hashCode() * 0x9E3779B9) >>> -FIELD_HASH_BITS;
+      if (!fieldHashes.get(hash)) {
+        fieldHashes.set(hash);
+        hasNewField = true;
+      }
+    }
+    if (hasNewField) {
+      // Linear counting corrects for the names whose hashes have collided.
+      double hashCount = 1 << FIELD_HASH_BITS;
+      double unusedCount = Math.max(1, hashCount - fieldHashes.cardinality());
+      estimatedFieldCount = (int) (hashCount * Math.log(hashCount / unusedCount));
+    }
   }
 
   /** Inverts the documents below {@code endDoc}, and completes each view of only those. */

@@ -16,7 +16,8 @@ final class TailField {
   /** The field as of one document count; a component is null if the field lacks it. Immutable. */
   record View(@Nullable TailTerms terms, @Nullable Column norms, @Nullable Column values) {}
 
-  private static final int OVERHEAD_BYTES = 600;
+  /** The objects of the structures, their views and the field's entries in the tables of names. */
+  private static final int OVERHEAD_BYTES = 900;
 
   private final String name;
   private final int number;

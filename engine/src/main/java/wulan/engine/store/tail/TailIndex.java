@@ -180,6 +180,10 @@ public final class TailIndex {
     return docCount;
   }
 
+  int getFieldCount() {
+    return fields.size();
+  }
+
   public SegmentIndex createView() {
     if (fieldInfos == null) {
       fieldInfos =

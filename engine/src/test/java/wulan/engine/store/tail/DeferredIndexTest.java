@@ -10,11 +10,13 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.core.WhitespaceAnalyzer;
 import org.apache.lucene.document.Field;
 import org.apache.lucene.document.NumericDocValuesField;
 import org.apache.lucene.document.TextField;
+import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.util.BytesRef;
 import org.junit.jupiter.api.Test;
 import wulan.engine.index.SegmentIndex;
@@ -40,6 +42,27 @@ class DeferredIndexTest {
 
     addDocuments(10);
     assertThat(index.getPendingDocCount()).isEqualTo(10);
+  }
+
+  @Test
+  void countsTheFieldsOfPendingDocumentsAndReportsTheGrowthByAReader() throws IOException {
+    for (int doc = 0; doc < 6; doc++) {
+      List<IndexableField> fields = new ArrayList<>();
+      for (int field = 150 * doc; field < 150 * (doc + 1); field++) {
+        fields.add(new TextField("a" + field, "meja", Field.Store.NO));
+      }
+      index.addDocument(AnalyzedDocument.analyzeDocument(fields, analyzer));
+    }
+    assertThat(index.getPendingDocCount()).isEqualTo(6);
+    long pendingBytes = index.getMemoryBytes();
+    AtomicLong growthBytes = new AtomicLong();
+    index.setGrowthListener(growthBytes::addAndGet);
+
+    index.createView().getIndex();
+
+    assertThat(index.getMemoryBytes())
+        .isLessThan(pendingBytes * 3 / 2)
+        .isEqualTo(pendingBytes + growthBytes.get());
   }
 
   @Test
