@@ -13,13 +13,13 @@ import wulan.api.job.JobPosition;
 import wulan.api.job.JobScript;
 import wulan.api.query.Query;
 import wulan.api.script.Script;
-import wulan.api.write.CopyRules;
 import wulan.api.write.WriteFilter;
 import wulan.api.write.WriteItem;
 import wulan.coordinator.document.JobWrite;
 import wulan.engineapi.store.Operation;
 import wulan.jobs.JobMessages.BatchResult;
 import wulan.jobs.JobMessages.RunBatch;
+import wulan.replication.job.JobBatchResolver;
 import wulan.replication.protocol.ScanRequest;
 import wulan.replication.protocol.ScanResponse;
 import wulan.runtime.Callback;
@@ -94,7 +94,7 @@ final class BatchWorker {
     private final RunBatch request;
     private final Callback<BatchResult> callback;
     private final DocumentJob.JobStream stream;
-    private boolean routed;
+
     private long lastSeqNo = Long.MAX_VALUE;
 
     Batch(DocumentJob job, RunBatch request, Callback<BatchResult> callback) {
@@ -105,13 +105,14 @@ final class BatchWorker {
     }
 
     void readItems() {
+      if (job.destination() != null && job.copyRules() == null) {
+        throw JobBatchResolver.createEarlierJobFailure();
+      }
       IndexBlock.checkReadable(context.requireIndex(stream.shardId().index()));
       long afterSeqNo = request.after().seqNo();
       if (job.parameters().action() instanceof JobAction.Mirror mirror) {
         boolean omitsValues =
-            job.copyRules() != null
-                && afterSeqNo >= stream.startSeqNo()
-                && mirror.sourceFilter().equals(SourceFilter.ALL);
+            afterSeqNo >= stream.startSeqNo() && mirror.sourceFilter().equals(SourceFilter.ALL);
         copyOperations(
             new ScanRequest.Changes(
                 afterSeqNo,
@@ -120,7 +121,7 @@ final class BatchWorker {
                 omitsValues,
                 request.writeLimit()),
             true);
-      } else if (request.tombstones() && job.copyRules() != null) {
+      } else if (request.tombstones()) {
         new SecondPassReader(
                 context,
                 job,
@@ -128,8 +129,6 @@ final class BatchWorker {
                 request,
                 JobContext.continueWith(callback, batch -> writeItems(batch, null)))
             .readBatch();
-      } else if (request.tombstones()) {
-        copyOperations(job.parameters().selectTombstones(job.aliasFilters(), afterSeqNo), true);
       } else {
         matchLists.readPage(job, request, JobContext.continueWith(callback, this::handleMatches));
       }
@@ -201,17 +200,18 @@ final class BatchWorker {
           && scan.droppedSeqNo() > Math.max(request.after().seqNo(), stream.startSeqNo())) {
         throw ShardCalls.createDroppedTombstoneFailure(stream.shardId());
       }
-      if (selection instanceof ScanRequest.Documents && job.copyRules() != null) {
+      if (selection instanceof ScanRequest.Documents) {
         copyDocuments(scan, scan.complete() && lastSelection);
         return;
       }
       List<JobWrite.Item> items = new ArrayList<>();
       int recordCount = 0;
       for (Operation operation : scan.operations()) {
-        long seqNo = selection instanceof ScanRequest.Documents ? -1 : operation.seqNo();
+
         recordCount +=
-            items.addAll(createItems(new SourceRecord(stream, operation), seqNo)) ? 1 : 0;
-        routed |= operation.routing() != null;
+            items.addAll(createItems(new SourceRecord(stream, operation), operation.seqNo()))
+                ? 1
+                : 0;
       }
       lastSeqNo = scan.lastSeqNo();
       writeItems(
@@ -232,16 +232,9 @@ final class BatchWorker {
     }
 
     private List<JobWrite.Item> createItems(SourceRecord record, long seqNo) {
-      CopyRules rules = job.copyRules();
-      return rules == null
-          ? new Format3CopyItems(
-                  job,
-                  request,
-                  context.requireIndex(stream.shardId().index()),
-                  requireDestination())
-              .createItems(record.operation(), seqNo)
-          : new CopyItems(job.parameters().action(), rules, requireDestination())
-              .createItems(List.of(record), seqNo, CopyItems.Findings.NONE);
+      return new CopyItems(
+              job.parameters().action(), requireNonNull(job.copyRules()), requireDestination())
+          .createItems(List.of(record), seqNo, CopyItems.Findings.NONE);
     }
 
     private IndexMetadata requireDestination() {
@@ -279,7 +272,7 @@ final class BatchWorker {
                               batch.recordCount(),
                               result.cursors(),
                               result.failures(),
-                              routed,
+                              false,
                               lastSeqNo))));
     }
   }

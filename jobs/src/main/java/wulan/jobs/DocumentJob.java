@@ -31,7 +31,7 @@ import wulan.state.shard.ShardRouting;
  * @param historySums {@link #sumHistoryIds} of each index when the job was planned; empty if the
  *     cluster had format version 2
  * @param copyRules null for a write by query, and for a reindex that was planned in format version
- *     3
+ *     3, which ends with a 409
  */
 @TypeId(7360)
 public record DocumentJob(
@@ -104,12 +104,6 @@ public record DocumentJob(
   /** Returns a number that rises whenever an operator accepts data loss in a shard of the index. */
   static long sumHistoryIds(IndexState index) {
     return index.shards().stream().mapToLong(ShardRouting::historyId).sum();
-  }
-
-  /** Returns whether the job reads all of exactly one index. */
-  boolean readsWholeIndex() {
-    return !parameters.excludesDocuments(aliasFilters)
-        && streams.getFirst().shardId().index().equals(streams.getLast().shardId().index());
   }
 
   /** Returns whether {@code sort} decides which of the matches are written. */

@@ -27,8 +27,7 @@ final class JobMessages {
    * @param after every shard has executed the stream's writes up to here
    * @param quota the quota of the stream, less its deletes. Only nodes of release 0.2.0 read it
    * @param tombstones whether a reindex has copied its documents, and continues with tombstones
-   * @param evictsUnrouted whether a live reindex can have copied a document with a routing, which
-   *     an operation without one can replace. Only a job of format version 3 reads it
+   * @param evictsUnrouted always false
    * @param copyLimit the most documents that a batch with {@code tombstones} can copy
    * @param writeLimit for the source shard of a live reindex, or null
    */
@@ -52,7 +51,7 @@ final class JobMessages {
    *
    * @param complete whether the stream had no more to read
    * @param cursors of the shards that the batch wrote to, by shard number
-   * @param routed whether the batch has copied an operation with a routing
+   * @param routed always false
    * @param lastSeqNo the end of the source shard's log, or {@link Long#MAX_VALUE} if unknown
    */
   @TypeId(7363)

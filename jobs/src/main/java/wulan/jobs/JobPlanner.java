@@ -31,7 +31,6 @@ import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
-import wulan.runtime.codec.Feature;
 import wulan.state.ClusterState;
 import wulan.state.index.DocumentRouting;
 import wulan.state.index.IndexBlock;
@@ -62,9 +61,6 @@ final class JobPlanner {
   private final Map<ShardId, Long> quotas = new HashMap<>();
   private final Map<ShardId, Long> startSeqNos = new HashMap<>();
 
-  /** Read once, so that a finalization does not change the rules within the plan. */
-  private final int formatVersion;
-
   private JobParameters parameters;
   private long matchCount;
 
@@ -80,7 +76,6 @@ final class JobPlanner {
     requestedParameters = parameters;
     requestCallback = callback;
     this.callback = Callback.createCallback(callback::onSuccess, this::handleFailure);
-    formatVersion = context.clusterView().getState().formatVersion();
   }
 
   void planJob() {
@@ -127,14 +122,9 @@ final class JobPlanner {
     }
     if (parameters.action() instanceof JobAction.Copy copy) {
       findDestination(copy.destination(), null);
-      if (copy.deletes() != null) {
-        Feature.VERSION_STAMPS.checkEnabled(formatVersion, "[dest.deletes]");
-      }
       createCopyRules();
-      if (Feature.VERSION_STAMPS.isEnabled(formatVersion)) {
-        readStartSeqNos(_ -> refreshSources());
-        return;
-      }
+      readStartSeqNos(_ -> refreshSources());
+      return;
     }
     refreshSources();
   }
@@ -155,9 +145,7 @@ final class JobPlanner {
 
   /** Returns {@link DocumentJob#copyRules}, or throws a 400 for contradictory parameters. */
   private @Nullable CopyRules createCopyRules() {
-    if (!Feature.VERSION_STAMPS.isEnabled(formatVersion)) {
-      return null;
-    }
+
     return switch (parameters.action()) {
       case JobAction.Copy copy ->
           copy.createRules(

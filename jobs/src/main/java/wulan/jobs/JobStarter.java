@@ -7,7 +7,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.RequestAuthorization;
 import wulan.api.query.Query;
-import wulan.api.script.Script;
 import wulan.replication.protocol.ShardFailures;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
@@ -16,7 +15,6 @@ import wulan.runtime.Ids;
 import wulan.runtime.Nanos;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.EncodedMessage;
-import wulan.runtime.codec.Feature;
 import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.RecordCodec;
 import wulan.state.ClusterState;
@@ -49,12 +47,7 @@ record JobStarter(JobContext context, OutcomeWaiters waiters) {
                   .formatted(MAX_QUERY_BYTES, queryBytes)));
       return;
     }
-    try {
-      Script.checkEnabled(context.clusterView().getState().formatVersion(), parameters);
-    } catch (WulanException failure) {
-      callback.onFailure(failure);
-      return;
-    }
+
     long startMillis = context.scheduler().getWallMillis();
     long startNanos = context.scheduler().getNanos();
     Consumer<@Nullable Failure> endAtOnce =
@@ -210,7 +203,7 @@ record JobStarter(JobContext context, OutcomeWaiters waiters) {
   private Job.@Nullable CredentialId findCredential(RequestAuthorization authorization) {
     ClusterState state = context.clusterView().getState();
     String name = authorization.findCredentialName();
-    if (name == null || !Feature.JOB_CREDENTIALS.isEnabled(state.formatVersion())) {
+    if (name == null) {
       return null;
     }
     Credential credential = state.credentials().get(name);

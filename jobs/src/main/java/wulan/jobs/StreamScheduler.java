@@ -94,9 +94,6 @@ final class StreamScheduler {
   /** Whether a batch whose result was lost can still write after the cursors have been read. */
   private boolean hasLostBatch;
 
-  /** See {@link JobMessages.RunBatch#evictsUnrouted}. */
-  private boolean hasCopiedRouting;
-
   /** See {@link DocumentJob#historySums}. */
   private final Map<IndexUuid, Long> historySums;
 
@@ -347,7 +344,7 @@ final class StreamScheduler {
         Callback.createCallback(
             result -> {
               ledger.recordBatch(streamIndex, result);
-              hasCopiedRouting |= result.routed();
+
               boolean reachedEnd =
                   catchUp != null
                       ? catchUp.recordBatch(streamIndex, result.end().seqNo(), result.lastSeqNo())
@@ -416,7 +413,7 @@ final class StreamScheduler {
                   maxCount,
                   quota,
                   tombstones,
-                  hasCopiedRouting || hasLostBatch,
+                  false,
                   getDelays(),
                   copyLimit,
                   catchUp == null || throttle.isLimited() ? null : catchUp.findWriteLimit());

@@ -44,7 +44,7 @@ public final class GrantorPlanner {
     planner.applyChanges(builder.getChanges());
     planner.replaceGroup(GrantorGroup.Kind.VOTERS, voters);
     planner.planWitnesses(acknowledgedVersion);
-    return new GrantorTable(planner.groups, planner.computeLegacyEndVersion(acknowledgedVersion));
+    return new GrantorTable(planner.groups, 0);
   }
 
   private void applyChanges(List<StateChange> changes) {
@@ -102,13 +102,5 @@ public final class GrantorPlanner {
     if (!members.isEmpty()) {
       groups.add(new GrantorGroup(kind, members, version, 0));
     }
-  }
-
-  private long computeLegacyEndVersion(long acknowledgedVersion) {
-    GrantorTable table = baseState.grantors();
-    if (table.isLegacy()) {
-      return baseState.nodes().isEmpty() ? 0 : version;
-    }
-    return table.legacyEndVersion() > acknowledgedVersion ? table.legacyEndVersion() : 0;
   }
 }

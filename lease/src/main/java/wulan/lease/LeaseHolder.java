@@ -73,7 +73,7 @@ public final class LeaseHolder {
   public @Nullable Round startRound(ClusterState state, long nowNanos) {
     applyState(state);
     NodeInfo localNode = state.findProcess(identity);
-    if (localNode == null || !localNode.online() || table.isLegacy()) {
+    if (localNode == null || !localNode.online() || table.isEmpty()) {
       return null;
     }
     boolean asksAll = !hasVoterQuorum(roundNanos) || nowNanos >= nextKeepaliveNanos;

@@ -23,7 +23,7 @@ import wulan.state.node.NodeInfo;
 public final class RevocationBarrier {
   private final ToLongFunction<NodeIdentity> reportedVersions;
   private final RevocationTimer timer = new RevocationTimer(LeaseTimeouts.REVOCATION_NANOS);
-  private final LegacyRevocation legacy = new LegacyRevocation();
+
   private final Set<NodeId> grantorIds = new HashSet<>();
   private ClusterState state = ClusterState.EMPTY;
   private Set<NodeId> replacedNodes = Set.of();
@@ -101,11 +101,7 @@ public final class RevocationBarrier {
    */
   public void handleTimer(long nowNanos) {
     acknowledgeVersion(timer.removeExpiredVersions(nowNanos));
-    if (isLegacyLeasePossible()) {
-      acknowledgeVersion(
-          legacy.computeVersion(
-              state, acknowledgedVersion, this::getReportedVersion, replacedNodes, nowNanos));
-    }
+
     if (Math.min(acknowledgedVersion, publishedVersion) < state.version()) {
       checkAllNodes();
       checkGroups(nowNanos);
@@ -114,10 +110,6 @@ public final class RevocationBarrier {
 
   private long getReportedVersion(NodeInfo node) {
     return reportedVersions.applyAsLong(node.identity());
-  }
-
-  private boolean isLegacyLeasePossible() {
-    return state.grantors().isLegacy() || state.grantors().legacyEndVersion() > acknowledgedVersion;
   }
 
   /** Returns false if {@code node} must join again, in a later version, before it can serve. */
@@ -152,7 +144,7 @@ public final class RevocationBarrier {
 
   /** Starts the timer of the highest version that no later round can miss. */
   private void checkGroups(long nowNanos) {
-    if (acknowledgedVersion >= state.version() || isLegacyLeasePossible()) {
+    if (acknowledgedVersion >= state.version() || state.grantors().isEmpty()) {
       return;
     }
     long version = state.version();

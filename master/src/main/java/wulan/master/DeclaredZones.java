@@ -3,7 +3,6 @@ package wulan.master;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.WulanException;
-import wulan.runtime.codec.Feature;
 import wulan.state.ClusterState;
 import wulan.state.node.NodeInfo;
 import wulan.state.settings.ClusterSettings;
@@ -38,7 +37,7 @@ public final class DeclaredZones {
     if (zones.isEmpty() || zones.equals(ClusterSettings.ZONES.getValue(before))) {
       return;
     }
-    Feature.DECLARED_ZONES.checkEnabled(before.formatVersion(), "the setting [cluster.zones]");
+
     List<String> outliers =
         before.nodes().values().stream()
             .filter(node -> !isDeclared(node, zones))

@@ -7,7 +7,6 @@ import wulan.runtime.Callback;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.ShardId;
-import wulan.runtime.codec.Feature;
 import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
@@ -51,10 +50,7 @@ final class ProblemReporter {
   private void reportChange() {
     ClusterState state = view.getState();
     NodeInfo node = state.findProcess(identity);
-    if (requestInFlight
-        || node == null
-        || !node.online()
-        || !Feature.NODE_PROBLEMS.isEnabled(state.formatVersion())) {
+    if (requestInFlight || node == null || !node.online()) {
       return;
     }
     // Until the stores are open, the damage that the previous process has reported stays.

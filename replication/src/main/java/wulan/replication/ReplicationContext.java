@@ -21,7 +21,6 @@ import wulan.replication.write.WritePacer;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
-import wulan.runtime.codec.Feature;
 import wulan.runtime.disk.Disk;
 import wulan.runtime.memory.MemoryBudget;
 import wulan.runtime.memory.MemoryBudgets;
@@ -110,13 +109,7 @@ public final class ReplicationContext {
     this.scheduler = runtime.getLane(Lane.Kind.DATA).scheduler();
     this.dataLane = runtime.getLane(Lane.Kind.DATA);
     this.streamChannel =
-        dataLane
-            .rpc()
-            .createChannel(
-                StreamMessage.class,
-                StreamMessage.ToPrimary.class,
-                () ->
-                    Feature.RELAYED_REPLICATION.isEnabled(clusterView.getState().formatVersion()));
+        dataLane.rpc().createChannel(StreamMessage.class, StreamMessage.ToPrimary.class);
     this.recoveryLane = runtime.getLane(Lane.Kind.RECOVERY);
     this.clusterView = clusterView;
     this.masterClient = masterClient;

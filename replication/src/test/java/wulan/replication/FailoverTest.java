@@ -296,17 +296,14 @@ final class FailoverTest {
         getResults(
             fixture.awaitReply(
                 fixture.startWrite(
-                    first,
-                    requestId,
-                    RefreshPolicy.NONE,
-                    fixture.createAttempt(first, 1, -1, item))));
+                    first, requestId, RefreshPolicy.NONE, fixture.createAttempt(first, 1, item))));
     fixture.writeItems(createItem("b", new WriteItem.Delete()));
     first.crashNode();
 
     WriteResponse.Outcome retry =
         fixture.awaitReply(
             fixture.startWrite(
-                second, requestId, RefreshPolicy.NONE, fixture.createAttempt(second, 2, -1, item)));
+                second, requestId, RefreshPolicy.NONE, fixture.createAttempt(second, 2, item)));
 
     assertThat(getResults(retry).getFirst())
         .usingRecursiveComparison()
@@ -323,7 +320,7 @@ final class FailoverTest {
     WriteItem item = createIndexItem("b", "1");
     fixture.awaitReply(
         fixture.startWrite(
-            first, requestId, RefreshPolicy.NONE, fixture.createAttempt(first, 1, -1, item)));
+            first, requestId, RefreshPolicy.NONE, fixture.createAttempt(first, 1, item)));
     fixture.runForMillis(70_000);
     fixture.writeItems(
         IntStream.range(0, 300)
@@ -333,7 +330,7 @@ final class FailoverTest {
     WriteResponse.Outcome retry =
         fixture.awaitReply(
             fixture.startWrite(
-                first, requestId, RefreshPolicy.NONE, fixture.createAttempt(first, 2, -1, item)));
+                first, requestId, RefreshPolicy.NONE, fixture.createAttempt(first, 2, item)));
 
     assertThat(retry).isInstanceOf(WriteResponse.RetryUnverified.class);
   }
@@ -346,12 +343,12 @@ final class FailoverTest {
     first.link.sendsRequests = false;
     Reply<WriteResponse.Outcome> waiting =
         fixture.startWrite(
-            first, requestId, RefreshPolicy.NONE, fixture.createAttempt(first, 1, -1, item));
+            first, requestId, RefreshPolicy.NONE, fixture.createAttempt(first, 1, item));
     fixture.runForMillis(100);
     fixture.putDocument("b", "active");
     Reply<WriteResponse.Outcome> retry =
         fixture.startWrite(
-            first, requestId, RefreshPolicy.NONE, fixture.createAttempt(first, 2, -1, item));
+            first, requestId, RefreshPolicy.NONE, fixture.createAttempt(first, 2, item));
     assertThat(WriteTestBase.describeResults(getResults(fixture.awaitReply(retry))))
         .containsExactly("409");
     fixture.writeItems(createItem("b", new WriteItem.Delete()));
@@ -390,7 +387,7 @@ final class FailoverTest {
             first,
             fixture.createRequestId(),
             RefreshPolicy.NONE,
-            fixture.createAttempt(first, 2, -1, createIndexItem("b", "1")));
+            fixture.createAttempt(first, 2, createIndexItem("b", "1")));
 
     assertThat(fixture.awaitReply(retry)).isInstanceOf(WriteResponse.Unknown.class);
   }
@@ -407,14 +404,14 @@ final class FailoverTest {
                             first,
                             requestId,
                             RefreshPolicy.NONE,
-                            fixture.createAttempt(first, 2, -1, item))))
+                            fixture.createAttempt(first, 2, item))))
                 .getFirst())
         .isInstanceOf(WriteResult.Failed.class);
     fixture.writeItems(createItem("a", new WriteItem.Delete()));
 
     fixture.awaitReply(
         fixture.startWrite(
-            first, requestId, RefreshPolicy.NONE, fixture.createAttempt(first, 1, -1, item)));
+            first, requestId, RefreshPolicy.NONE, fixture.createAttempt(first, 1, item)));
 
     assertThat(fixture.getDocument("a")).isNull();
   }

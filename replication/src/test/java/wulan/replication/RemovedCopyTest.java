@@ -65,14 +65,14 @@ class RemovedCopyTest {
     isolateNode(second);
     long requestId = fixture.createRequestId();
     fixture.startWrite(
-        first, requestId, RefreshPolicy.NONE, fixture.createAttempt(first, 1, 0, DELETE));
+        first, requestId, RefreshPolicy.NONE, fixture.createAttempt(first, 1, DELETE));
     fixture.runForMillis(500);
 
     assertWaitsForLease(
         second,
         fixture.startWrite(first, DELETE),
         fixture.startWrite(
-            first, requestId, RefreshPolicy.NONE, fixture.createAttempt(first, 2, 0, DELETE)));
+            first, requestId, RefreshPolicy.NONE, fixture.createAttempt(first, 2, DELETE)));
   }
 
   @Test

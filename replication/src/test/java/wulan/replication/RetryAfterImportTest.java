@@ -37,6 +37,6 @@ class RetryAfterImportTest {
             primary,
             requestId,
             RefreshPolicy.NONE,
-            fixture.createAttempt(primary, attempt, 0, createIndexItem("listing", "1"))));
+            fixture.createAttempt(primary, attempt, createIndexItem("listing", "1"))));
   }
 }

@@ -206,23 +206,14 @@ public final class ShardFixture {
   }
 
   public Reply<WriteResponse.Outcome> startWrite(DataNode node, WriteItem... items) {
-    return startWrite(
-        node, createRequestId(), RefreshPolicy.NONE, createAttempt(node, 1, -1, items));
+    return startWrite(node, createRequestId(), RefreshPolicy.NONE, createAttempt(node, 1, items));
   }
 
   /** Describes an attempt under the term that {@code node} believes in. */
-  WriteRequest.Shard createAttempt(
-      DataNode node, int attempt, long knownCommitPoint, WriteItem... items) {
-    return new WriteRequest.Shard(
-        SHARD,
-        getKnownState(node).getShard(SHARD).primaryTerm(),
-        attempt,
-        attempt > 1,
-        knownCommitPoint,
-        List.of(items));
+  WriteRequest.Shard createAttempt(DataNode node, int attempt, WriteItem... items) {
+    return createAttempt(node, attempt, new WriteRequest.FirstAttempt(1, 1), items);
   }
 
-  /** Describes an attempt of format version 4. */
   WriteRequest.Shard createAttempt(
       DataNode node, int attempt, WriteRequest.FirstAttempt first, WriteItem... items) {
     long term = getKnownState(node).getShard(SHARD).primaryTerm();

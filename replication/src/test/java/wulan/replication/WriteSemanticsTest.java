@@ -129,7 +129,7 @@ final class WriteSemanticsTest {
   void writesWithRefreshAreSearchableOnEveryCopyWhenAnswered() {
     for (RefreshPolicy policy : List.of(RefreshPolicy.IMMEDIATE, RefreshPolicy.WAIT_FOR)) {
       WriteRequest.Shard attempt =
-          fixture.createAttempt(primary, 1, -1, createIndexItem("a", policy.name()));
+          fixture.createAttempt(primary, 1, createIndexItem("a", policy.name()));
       getResults(
           fixture.awaitReply(
               fixture.startWrite(primary, fixture.createRequestId(), policy, attempt)));
@@ -193,7 +193,7 @@ final class WriteSemanticsTest {
             replica,
             fixture.createRequestId(),
             RefreshPolicy.IMMEDIATE,
-            fixture.createAttempt(replica, 1, -1, large));
+            fixture.createAttempt(replica, 1, large));
     fixture.runForMillis(500);
     assertThat(refreshed.done).isFalse();
 

@@ -25,7 +25,7 @@ abstract class WriteTestBase {
   Reply<WriteResponse.Outcome> startAttempt(
       DataNode node, long requestId, int attempt, WriteItem... items) {
     return fixture.startWrite(
-        node, requestId, RefreshPolicy.NONE, fixture.createAttempt(node, attempt, -1, items));
+        node, requestId, RefreshPolicy.NONE, fixture.createAttempt(node, attempt, items));
   }
 
   List<String> awaitResults(Reply<WriteResponse.Outcome> reply) {

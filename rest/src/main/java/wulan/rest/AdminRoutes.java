@@ -38,6 +38,7 @@ import wulan.rest.indices.PutMappingHandler;
 import wulan.rest.indices.TemplateRoutes;
 import wulan.rest.indices.UpdateAliasesHandler;
 import wulan.rest.search.SearchPipelineRoutes;
+import wulan.state.admin.FinalizeUpgradeRequest;
 import wulan.state.index.Template;
 
 /** The endpoints that manage indices and the cluster. */
@@ -242,5 +243,10 @@ public final class AdminRoutes {
         "GET", Access.MONITOR, new StopCheckHandler(context), "/_cluster/stop_check");
     router.registerRoute(
         "GET", Access.MONITOR, new UpgradeStatusHandler(context), "/_cluster/upgrade");
+    router.registerRoute(
+        "POST",
+        Access.ADMIN,
+        request -> context.prepareUpdate(request, _ -> new FinalizeUpgradeRequest()),
+        "/_cluster/upgrade/_finalize");
   }
 }

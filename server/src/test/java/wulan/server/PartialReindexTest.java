@@ -6,29 +6,21 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.AfterParameterizedClassInvocation;
-import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The version markers that a reindex writes for the documents that it does not copy. */
-@ParameterizedClass
-@ValueSource(ints = {3, 4})
 class PartialReindexTest {
-  @Parameter int formatVersion;
 
   private static TestCluster cluster;
 
-  @BeforeParameterizedClassInvocation
-  static void startCluster(int formatVersion, @TempDir Path directory) throws IOException {
-    cluster =
-        formatVersion == 3
-            ? ReindexUpgradeTest.startUnfinalizedCluster(directory)
-            : new TestCluster(directory, 1);
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new TestCluster(directory, 1);
     cluster.sendExpecting(201, "PUT", "/all/_doc/unversioned", "{'status':'draft','rank':3}");
     String version = "?version_type=external&version=5";
     cluster.sendExpecting(201, "PUT", "/all/_doc/active" + version, "{'status':'active','rank':1}");
@@ -36,7 +28,7 @@ class PartialReindexTest {
     cluster.sendExpecting(404, "DELETE", "/all/_doc/deleted" + version, null);
   }
 
-  @AfterParameterizedClassInvocation
+  @AfterAll
   static void stopCluster() throws IOException {
     cluster.close();
   }

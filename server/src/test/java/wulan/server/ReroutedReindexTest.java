@@ -1,40 +1,31 @@
 package wulan.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.AfterParameterizedClassInvocation;
-import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Copies of a document whose routings belong to two source shards and one destination shard. */
-@ParameterizedClass
-@ValueSource(ints = {3, 4})
 class ReroutedReindexTest {
-  @Parameter int formatVersion;
 
   private static TestCluster cluster;
 
-  @BeforeParameterizedClassInvocation
-  static void startCluster(int formatVersion, @TempDir Path directory) throws IOException {
-    cluster =
-        formatVersion == 3
-            ? ReindexUpgradeTest.startUnfinalizedCluster(directory)
-            : new TestCluster(directory, 1);
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new TestCluster(directory, 1);
   }
 
-  @AfterParameterizedClassInvocation
+  @AfterAll
   static void stopCluster() throws IOException {
     cluster.close();
   }
@@ -228,7 +219,7 @@ class ReroutedReindexTest {
 
   @Test
   void copiesAnUnversionedDeleteAfterItsSourceWasReplaced() {
-    assumeTrue(formatVersion > 3, "format version 3 has no stamps");
+
     String path = copyEditAfterMove("swapped", "");
     cluster.sendExpecting(200, "PUT", "/swapped-3", "{'settings':{'number_of_shards':2}}");
     cluster.sendExpecting(
@@ -266,7 +257,7 @@ class ReroutedReindexTest {
 
   @Test
   void copiesADocumentAfterItsSourceWasReplaced() {
-    assumeTrue(formatVersion > 3, "format version 3 has no stamps");
+
     createIndices("replaced");
     sendEvent(201, "PUT", "replaced", 1, 2);
     sendEvent(404, "DELETE", "replaced", 0, 3);
@@ -354,7 +345,7 @@ class ReroutedReindexTest {
 
   private JsonNode sendReindex(
       int expectedStatus, String alias, String sourceOptions, String destinationOptions) {
-    boolean canDelete = formatVersion > 3 && !destinationOptions.matches(".*(routing|op_type).*");
+    boolean canDelete = !destinationOptions.matches(".*(routing|op_type).*");
     return cluster.sendExpecting(
         expectedStatus,
         "POST",

@@ -453,47 +453,4 @@ class ScriptApiTest {
     }
     assertThat(cluster.sendOk("GET", "/refused/_doc/1", null).path("_version").asInt()).isOne();
   }
-
-  @Test
-  void refusesScriptsAndSuggestersBeforeTheFinalization(@TempDir Path directory)
-      throws IOException {
-    try (TestCluster upgraded = ReindexUpgradeTest.startUnfinalizedCluster(directory)) {
-      upgraded.sendExpecting(201, "PUT", "/cars/_doc/1?refresh=true", "{'views':0}");
-      Map<String, String> bodiesByPath =
-          Map.of(
-              "/cars/_update/1", "{" + INCREMENT + "}",
-              "/cars/_update_by_query", "{" + INCREMENT + "}",
-              "/_reindex", "{'source':{'index':'cars'},'dest':{'index':'copy'}," + INCREMENT + "}",
-              "/cars/_count", "{'query':{'script':{'script':'true'}}}",
-              "/cars/_search", "{'script_fields':{'a':{'script':'1'}}}");
-      bodiesByPath.forEach(
-          (path, body) ->
-              assertThat(upgraded.sendExpecting(400, "POST", path, body).toString())
-                  .contains("a script needs cluster format version 4"));
-      String items =
-          "{'update':{'_id':1}}\n{" + INCREMENT + "}\n{'update':{'_id':1}}\n{'doc':{'views':5}}\n";
-      assertThat(
-              upgraded.sendExpecting(200, "POST", "/cars/_bulk", items).findValuesAsText("status"))
-          .containsExactly("400", "200");
-
-      assertThat(
-              upgraded
-                  .sendExpecting(400, "GET", "/cars/_search?suggest_field=a&suggest_text=b", null)
-                  .toString())
-          .contains("[suggest] needs cluster format version 4");
-      assertThat(
-              upgraded
-                  .sendExpecting(
-                      400, "POST", "/cars/_search", "{'query':{'rank_feature':{'field':'a'}}}")
-                  .toString())
-          .contains("a [rank_feature] query needs cluster format version 4");
-      String knn = "{'query':{'knn':{'a':{'k':1,'vector':[1]}}}}";
-      assertThat(upgraded.sendExpecting(400, "POST", "/cars/_search", knn).toString())
-          .contains("a [knn] query needs cluster format version 4");
-
-      upgraded.sendOk("POST", "/_cluster/upgrade/_finalize", null);
-
-      bodiesByPath.forEach((path, body) -> upgraded.sendExpecting(200, "POST", path, body));
-    }
-  }
 }

@@ -109,16 +109,6 @@ class RpcTest {
     assertThat(senders).containsExactly(caller.getIdentity(), caller.getIdentity());
   }
 
-  /** A larger message could exhaust the heap of a relay, which can be a master. */
-  @Test
-  void relaysNoMessageAbove112MebibytesUntilTheUpgradeIsFinalized() {
-    separateCallerAndCallee(FormatVersions.MIN_CLUSTER);
-
-    assertThat(sendDownload(1 << 20)).isEqualTo("answered");
-    assertThat(sendDownload(112 << 20)).isEqualTo(Rpc.DISCONNECTED);
-    assertThat(sendPing(0)).isEqualTo("answered");
-  }
-
   @Test
   void relaysALargeMessageInSmallFrames() {
     separateCallerAndCallee(FormatVersions.getLatest());

@@ -5,13 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import wulan.api.document.WriteOptions;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.ShardId;
-import wulan.runtime.codec.FormatVersions;
 import wulan.simulation.SimulatedDisk;
 import wulan.simulation.Simulation;
 import wulan.simulator.cluster.ClusterShape;
@@ -51,10 +48,9 @@ class NewShardScenarioTest {
   }
 
   /** Both copies are in sync, and neither is unconfirmed, but the missing stores hide no write. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void shardStartsAfterAllItsNodesFailBeforeTheyCreateAStore(boolean upgrades) throws IOException {
-    startCluster(2, upgrades ? 3 : FormatVersions.getLatest());
+  @Test
+  void shardStartsAfterAllItsNodesFailBeforeTheyCreateAStore() {
+    startCluster(2);
     List<SimulatedNode> nodes = checked.cluster.listDataNodes();
     nodes.forEach(node -> node.getMachine().setPoolStalled(NodeRuntime.Pool.BACKGROUND, true));
     CreateIndexRequest request = checked.admin.describeIndex("listings", 1, 1, Settings.EMPTY);
@@ -68,10 +64,7 @@ class NewShardScenarioTest {
 
     for (SimulatedNode node : nodes) {
       node.getMachine().losePower();
-      if (upgrades) {
-        // Release 0.3.0 does not write this file.
-        node.getMachine().getDisk().getRoot().openDirectory("wal").deleteFile("boots");
-      }
+
       node.getMachine().setPoolStalled(NodeRuntime.Pool.BACKGROUND, false);
     }
     checked.simulation.runFor(Nanos.ofSeconds(60));
@@ -110,12 +103,9 @@ class NewShardScenarioTest {
   }
 
   private void startCluster(int dataNodeCount) {
-    startCluster(dataNodeCount, FormatVersions.getLatest());
-  }
 
-  private void startCluster(int dataNodeCount, int formatVersion) {
     checked = new CheckedCluster(new Simulation(1), ClusterShape.createShape(dataNodeCount, 1));
-    checked.cluster.setInitialFormatVersion(formatVersion);
+
     checked.supervisor.superviseNodes();
     checked.waitUntilGreen(_ -> true);
   }

@@ -35,17 +35,6 @@ class WriteMessageCountTest {
         .containsOnly(List.of("Ack", "Append", "WriteRequest", "WriteResponse"));
   }
 
-  @Test
-  void writeInFormatVersion3AlsoAsksForACommitPoint() {
-    checked.cluster.setInitialFormatVersion(3);
-    createIndex(1);
-
-    assertThat(listMessagesOfEachWrite())
-        .containsOnly(
-            List.of(
-                "Ack", "Append", "WriteRequest", "WriteRequest", "WriteResponse", "WriteResponse"));
-  }
-
   /**
    * Each replica learns of the other's fsync in a second round trip. One that does so before its
    * own fsync has ended sends one acknowledgement for both.

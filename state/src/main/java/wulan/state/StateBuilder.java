@@ -118,7 +118,7 @@ public final class StateBuilder {
   public static StateBuilder createProposal(ClusterState baseState, long acknowledgedVersion) {
     StateBuilder builder = new StateBuilder(baseState);
     builder.checkingFormat = baseState.formatVersion() < FormatVersions.getLatest();
-    builder.addingFences = Feature.SHORT_STATE_LEASE.isEnabled(baseState.formatVersion());
+    builder.addingFences = true;
     builder.acknowledgedVersion = acknowledgedVersion;
     return builder;
   }

@@ -329,14 +329,14 @@ final class Connection extends ByteToMessageDecoder {
 
   /**
    * Drops a message of a {@code version} below {@link FormatVersions#MIN_CLUSTER}. A node of
-   * release 0.3.0 sends those until a message tells it that its cluster is finalized, so the first
+   * release 0.4.0 sends those until a message tells it that its cluster is finalized, so the first
    * one gets a reply that answers no call.
    */
   private void refuseOldVersion(NodeIdentity sender, int version) {
     if (!oldVersionRefused) {
       oldVersionRefused = true;
       LOG.warn(
-          "dropping messages of format version {} from {}; unless its cluster has finalized release 0.3.0, stop all nodes and start them on this release",
+          "dropping messages of format version {} from {}; unless its cluster has finalized release 0.4.0, stop all nodes and start them on this release",
           version,
           sender.address());
       network.scheduler.runTask(() -> sendMessage(new Rpc.Reply(0, null, null)));

@@ -27,7 +27,6 @@ import wulan.runtime.Limit;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.codec.BinaryWriter;
-import wulan.runtime.codec.Feature;
 import wulan.runtime.codec.MessageTypes;
 import wulan.runtime.disk.NodeFormat;
 import wulan.runtime.network.Lane;
@@ -244,9 +243,7 @@ public final class LaneNetwork implements Network {
 
   private void retireIdleConnections() {
     sweepScheduled = false;
-    if (Feature.CONNECTION_END_FRAMES.isEnabled(format.getVersion())) {
-      List.copyOf(openConnections).forEach(Connection::retireIfIdle);
-    }
+    List.copyOf(openConnections).forEach(Connection::retireIfIdle);
     scheduleSweep();
   }
 

@@ -273,20 +273,6 @@ class TransportTest {
     drained.get(30, TimeUnit.SECONDS);
   }
 
-  /** Release 0.3.0 cannot decode an end frame. */
-  @Test
-  void keepsIdleConnectionsUntilTheUpgradeIsFinalized() throws IOException {
-    idleTimeoutNanos = Nanos.ofMillis(1);
-    formatVersion = 3;
-    Node first = startNode(findFreeAddress());
-    Node second = startNode(findFreeAddress());
-    sendEcho(first, second.address, new Echo("a", new byte[0])).join();
-
-    LockSupport.parkNanos(200 * idleTimeoutNanos);
-
-    assertThat(first.countOpenConnections()).isEqualTo(1);
-  }
-
   @Test
   void dropsAMessageOfFormatVersion2AndRepliesWithItsOwnVersion() throws IOException {
     formatVersion = FormatVersions.MIN_CLUSTER;

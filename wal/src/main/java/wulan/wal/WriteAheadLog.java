@@ -18,7 +18,6 @@ import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Unit;
-import wulan.runtime.codec.Feature;
 import wulan.runtime.disk.Disk;
 import wulan.runtime.disk.DiskFile;
 import wulan.runtime.network.Lane;
@@ -145,7 +144,7 @@ public final class WriteAheadLog {
     } else if (!files.getSegments().isEmpty()) {
       ReplayedEnd storedEnd = endFile.findEnd();
       return storedEnd == null ? NO_LOG_ID : storedEnd.logId();
-    } else if (!Feature.WAL_LOG_IDS.isEnabled(runtime.getFormat().getVersion())) {
+    } else if (!runtime.getFormat().isFinalized()) {
       return NO_LOG_ID;
     }
     return (runtime.getFormat().getBootRecord().bootCount() << Integer.SIZE)

@@ -298,7 +298,7 @@ class WriteAheadLogTest {
   }
 
   @Test
-  void givesNoIdToALogThatAnEarlierReleaseMustRead() throws IOException {
+  void givesNoIdToTheFirstLogOfANode() throws IOException {
     assertThat(startLog().getLogId()).isEqualTo(WriteAheadLog.NO_LOG_ID);
   }
 

@@ -4,7 +4,6 @@ import org.jspecify.annotations.Nullable;
 import wulan.api.search.Collapse;
 import wulan.api.search.SearchBody;
 import wulan.api.search.SortKey;
-import wulan.runtime.codec.Feature;
 
 /**
  * The parts of a search whose page the coordinator composes of several {@link Rankings}.
@@ -21,19 +20,6 @@ public record Composition(
     int organicDepth,
     int promotedDepth) {
   public static final String NO_PIPELINE = "_none";
-
-  /** Throws a 400 if {@code body} has a page that a node of {@code formatVersion} cannot rank. */
-  public static void checkEnabled(int formatVersion, SearchBody body) {
-    Collapse collapse = body.collapse();
-    if (body.composition() != null) {
-      Feature.COMPOSED_PAGES.checkEnabled(
-          formatVersion,
-          "[hybrid], [search_pipeline], [promote], [cursor], or [collapse] with [search_after]");
-    } else if (collapse != null && (collapse.maxHitsPerGroup() > 1 || body.rescore() != null)) {
-      Feature.COMPOSED_PAGES.checkEnabled(
-          formatVersion, "[collapse] with [max_hits_per_group] or [rescore]");
-    }
-  }
 
   /**
    * Returns whether the page of {@code body} depends on the hits before its {@code search_after},

@@ -36,17 +36,6 @@ public record VersionMarker(long externalVersion, boolean superseded, @Nullable 
         : Math.max(externalVersion, marker.externalVersion - (marker.superseded ? 0 : 1));
   }
 
-  /**
-   * Returns the {@code marker} of a live document without its origin, or null if it refuses no
-   * version above the document's {@code externalVersion}.
-   */
-  public static @Nullable VersionMarker removeOrigin(
-      long externalVersion, @Nullable VersionMarker marker) {
-    return marker == null || computeLastRefusedVersion(externalVersion, marker) == externalVersion
-        ? null
-        : new VersionMarker(marker.externalVersion, marker.superseded);
-  }
-
   /** Returns the newer of two markers, or null if both are null. */
   public static @Nullable VersionMarker selectNewer(
       @Nullable VersionMarker first, @Nullable VersionMarker second) {

@@ -118,19 +118,6 @@ public record WriteItem(String id, @Nullable String routing, Action action, Cond
     public ExternalVersion(long version, boolean allowEqual) {
       this(version, allowEqual, version, false);
     }
-
-    /**
-     * Returns the condition that carries both versions of a document into another index. Without an
-     * external version, which is then negative, its {@code _version} becomes one.
-     */
-    public static ExternalVersion createForCopy(
-        long documentVersion, long externalVersion, boolean allowEqual, boolean externalWrite) {
-      return new ExternalVersion(
-          externalVersion < 0 ? documentVersion : externalVersion,
-          allowEqual,
-          documentVersion,
-          externalWrite);
-    }
   }
 
   /**

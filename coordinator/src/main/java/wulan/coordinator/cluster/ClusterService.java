@@ -67,19 +67,18 @@ public final class ClusterService {
       throw new UncheckedIOException(exception);
     }
     MasterCaller caller = new MasterCaller(runtime, applier::getState);
-    WitnessPoller poller = new WitnessPoller(runtime, applier, view);
+
     leaseService = new LeaseService(runtime, applier, view);
     masterClient = new RetryingMasterClient(runtime, caller, view);
     heartbeatClient =
         new HeartbeatClient(
-            runtime, localNode, clusterName, masterAddresses, membership, applier, caller, poller);
+            runtime, localNode, clusterName, masterAddresses, membership, applier, caller);
     applier.setProgressListener(
         () ->
             controlLoop.executeTask(
                 () -> {
                   heartbeatClient.joinIfNeeded();
                   leaseService.handleStateApplied();
-                  poller.handleStateApplied();
                 }));
   }
 

@@ -47,7 +47,6 @@ final class HeartbeatClient {
   private final MembershipFile membership;
   private final StateApplier applier;
   private final MasterCaller caller;
-  private final WitnessPoller poller;
 
   private volatile @Nullable Contact contact;
   private @Nullable DelayMonitor monitor;
@@ -66,8 +65,7 @@ final class HeartbeatClient {
       MasterAddresses masters,
       MembershipFile membership,
       StateApplier applier,
-      MasterCaller caller,
-      WitnessPoller poller) {
+      MasterCaller caller) {
     this.runtime = runtime;
     this.lane = runtime.getLane(Lane.Kind.CONTROL);
     this.localNode = localNode;
@@ -76,7 +74,7 @@ final class HeartbeatClient {
     this.membership = membership;
     this.applier = applier;
     this.caller = caller;
-    this.poller = poller;
+
     lane.network().registerHandler(Heartbeat.Reply.class, this::handleReply);
     lane.network()
         .registerHandler(
@@ -138,7 +136,6 @@ final class HeartbeatClient {
     if (cloned) {
       logWarning(requireNonNull(refusal));
     }
-    poller.handleTick();
   }
 
   /** Joins if this process is not online in the state, and has caught up with the master. */
@@ -275,8 +272,7 @@ final class HeartbeatClient {
       monitor.recordRoundTrip(lane.scheduler().getNanos() - reply.sentNanos(), state);
     }
     previousMasterVersion = previous == null ? Long.MAX_VALUE : previous.reply().version();
-    poller.renewLease(
-        reply.version(), reply.sentNanos() - Nanos.addClockDrift(reply.confirmationAgeNanos()));
+
     joinIfNeeded();
   }
 

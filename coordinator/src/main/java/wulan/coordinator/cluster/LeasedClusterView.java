@@ -59,7 +59,6 @@ final class LeasedClusterView implements ClusterView {
 
   // Written on the control loop.
   private volatile long leaseExpiryNanos;
-  private volatile long legacyExpiryNanos;
 
   LeasedClusterView(Scheduler scheduler, NodeIdentity identity) {
     this.scheduler = scheduler;
@@ -128,17 +127,12 @@ final class LeasedClusterView implements ClusterView {
   public boolean hasRecentLease() {
     long graceEndNanos =
         leaseExpiryNanos == 0 ? 0 : leaseExpiryNanos + LeaseTimeouts.HEALTH_GRACE_NANOS;
-    return online
-        && !surrendered
-        && scheduler.getNanos() < Math.max(graceEndNanos, legacyExpiryNanos);
+    return online && !surrendered && scheduler.getNanos() < graceEndNanos;
   }
 
   /** Returns whether a request that arrived at {@code arrivalNanos} can be served now. */
   private boolean isCovered(long arrivalNanos) {
-    return online
-        && !surrendered
-        && arrivalNanos
-            < (visibleState.grantors().isLegacy() ? legacyExpiryNanos : leaseExpiryNanos);
+    return online && !surrendered && arrivalNanos < leaseExpiryNanos;
   }
 
   /** Callable from any thread. */
@@ -186,14 +180,6 @@ final class LeasedClusterView implements ClusterView {
   void extendLease(long expiryNanos) {
     if (expiryNanos > leaseExpiryNanos) {
       leaseExpiryNanos = expiryNanos;
-      notifyLeaseWaiters();
-    }
-  }
-
-  /** As {@link #extendLease}, for the lease that counts until the state has grantor groups. */
-  void extendLegacyLease(long expiryNanos) {
-    if (expiryNanos > legacyExpiryNanos) {
-      legacyExpiryNanos = expiryNanos;
       notifyLeaseWaiters();
     }
   }

@@ -13,7 +13,6 @@ import wulan.runtime.Callback;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
-import wulan.runtime.codec.Feature;
 import wulan.runtime.codec.MessageTypes;
 import wulan.runtime.codec.TypeId;
 import wulan.runtime.codec.UnsupportedFormatException;
@@ -169,11 +168,8 @@ final class StateApplier {
     }
   }
 
-  /** Before its format has relays, a node ignores the offer, and the master then sends deltas. */
   private void fetchFromRelay(NodeIdentity master, Publication.RelayOffer offer) {
-    if (!Feature.RELAYED_PUBLICATION.isEnabled(runtime.getFormat().getVersion())) {
-      return;
-    }
+
     long version = state.version();
     Consumer<List<byte[]>> onFetched =
         deltas -> {

@@ -100,7 +100,7 @@ final class JobWriteDispatch extends PrimaryDispatch<JobWrite.Item, WriteRespons
       case WriteResponse.Completed(List<WriteResult> results) -> handleResults(batch, results);
       case WriteResponse.NotExecuted(Failure failure) -> failBatch(batch, failure);
       case WriteResponse.Unknown(Failure failure) -> failBatch(batch, failure);
-      case WriteResponse.RetryUnverified _, WriteResponse.CommitPoint _ ->
+      case WriteResponse.RetryUnverified _ ->
           markAttemptLost(batch, "the primary took the batch for another kind of attempt");
     }
   }

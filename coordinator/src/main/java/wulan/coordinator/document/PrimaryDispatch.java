@@ -238,7 +238,7 @@ abstract class PrimaryDispatch<I, R extends Message> {
 
   private void abandonAttempt(ShardBatch<I> batch, Call call) {
     String problem = "the primary was replaced before it answered";
-    if (keepsAbandonedCalls() && !batch.preparing && isOnline(call)) {
+    if (keepsAbandonedCalls() && isOnline(call)) {
       batch.abandonedAttempts.add(new AbandonedAttempt(call, batch.possiblyExecuted));
       abandonedCalls.add(call);
       markAttemptUnanswered(batch, problem);
@@ -424,7 +424,7 @@ abstract class PrimaryDispatch<I, R extends Message> {
 
   private static void markAttemptUnanswered(ShardBatch<?> batch, String problem) {
     batch.call = null;
-    batch.possiblyExecuted |= !batch.preparing;
+    batch.possiblyExecuted = true;
     batch.lastProblem = problem;
   }
 

@@ -31,20 +31,11 @@ final class ShardBatch<I> {
   /** Whether an attempt has ended without telling if it was executed. */
   boolean possiblyExecuted;
 
-  /** Whether the latest attempt only asks for what the next one needs, and carries no items. */
-  boolean preparing;
-
-  /** Whether such an attempt has been answered, so that the next one follows at once. */
+  /** Whether the latest response has prepared the next attempt, which then follows at once. */
   boolean prepared;
 
-  /** What every attempt of a write repeats; null before the first, and in format version 3. */
+  /** What every attempt of a write repeats; null before the first. */
   WriteRequest.@Nullable FirstAttempt firstAttempt;
-
-  /** In format version 3, what was committed before any attempt that can have been executed. */
-  long commitPoint = -1;
-
-  /** The primary term in which {@link #commitPoint} was reported. */
-  long commitPointTerm;
 
   /** Why the latest attempt failed. */
   String lastProblem = "primary shard is not active";

@@ -19,7 +19,6 @@ import wulan.api.document.DocumentWrite;
 import wulan.api.document.RequestAuthorization;
 import wulan.api.document.SourceFilter;
 import wulan.api.document.WriteOutcome;
-import wulan.api.script.Script;
 import wulan.api.write.RefreshPolicy;
 import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
@@ -34,7 +33,6 @@ import wulan.runtime.FailureKind;
 import wulan.runtime.Nanos;
 import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
-import wulan.runtime.codec.Feature;
 import wulan.state.ClusterState;
 import wulan.state.index.IndexBlock;
 import wulan.state.index.IndexMetadata;
@@ -71,9 +69,6 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
   private boolean leaseConfirmed;
   private boolean leaseTimedOut;
 
-  /** False in format version 3, in which a request for a commit point precedes the items. */
-  private final boolean usesRequestTime;
-
   /** The indices of the routed items that return a source. */
   private final BitSet sourceItems = new BitSet(0);
 
@@ -95,7 +90,7 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
     outcomes = new WriteOutcome[writes.size()];
     ClusterState state = context.clusterView().getState();
     routingVersion = state.version();
-    usesRequestTime = Feature.REQUEST_TIMES.isEnabled(state.formatVersion());
+
     earlierSourceBytes = sources.getHeldBytes();
     requestId = context.scheduler().getRandom().nextLong() | 1;
   }
@@ -107,7 +102,7 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
       try {
         IndexResolver.DocumentTarget target =
             resolveTarget(state, write, request.creationFailures());
-        Script.checkEnabled(state.formatVersion(), write.action());
+
         String id = write.id() != null ? write.id() : generateId();
         addItem(
             target, id, i, new WriteItem(id, target.routing(), write.action(), write.condition()));
@@ -277,20 +272,19 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
       long stateVersion, long timeoutNanos, List<ShardBatch<WriteItem>> nodeBatches) {
     List<WriteRequest.Shard> shards = new ArrayList<>(nodeBatches.size());
     for (ShardBatch<WriteItem> batch : nodeBatches) {
-      if (usesRequestTime && batch.firstAttempt == null) {
+      if (batch.firstAttempt == null) {
         batch.firstAttempt =
             new WriteRequest.FirstAttempt(batch.primaryTerm, context.requestClock().readTime());
       }
-      batch.preparing = !usesRequestTime && !batch.possiblyExecuted && !batch.prepared;
-      batch.prepared = false;
+
       shards.add(
           new WriteRequest.Shard(
               batch.shardId,
               batch.primaryTerm,
               ++attemptCount,
               batch.possiblyExecuted,
-              getKnownCommitPoint(batch),
-              batch.preparing ? List.of() : batch.items,
+              -1,
+              batch.items,
               null,
               collectAliases(batch),
               batch.firstAttempt));
@@ -321,12 +315,6 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
         itemIndices.getMin() == sourceItems.nextSetBit(0));
   }
 
-  /** The promotion of a stale copy assigns committed sequence numbers again. */
-  private long getKnownCommitPoint(ShardBatch<WriteItem> batch) {
-    ShardRouting shard = requireNonNull(context.clusterView().getState().getShard(batch.shardId));
-    return batch.commitPointTerm < shard.historyId() ? -1 : batch.commitPoint;
-  }
-
   @Override
   protected void handleOutcome(
       ShardBatch<WriteItem> batch, WriteResponse response, int outcomeIndex) {
@@ -339,11 +327,7 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
         }
         finishBatch(batch);
       }
-      case WriteResponse.CommitPoint(long seqNo) -> {
-        batch.commitPoint = seqNo;
-        batch.commitPointTerm = batch.primaryTerm;
-        batch.prepared = true;
-      }
+
       case WriteResponse.NotExecuted(Failure failure) -> {
         if (ShardFailures.isOverloaded(failure)) {
           request.permit().recordRejection();

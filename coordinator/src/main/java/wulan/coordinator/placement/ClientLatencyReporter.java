@@ -3,7 +3,6 @@ package wulan.coordinator.placement;
 import java.util.concurrent.atomic.LongAdder;
 import wulan.runtime.Callback;
 import wulan.runtime.NodeRuntime;
-import wulan.runtime.codec.Feature;
 import wulan.runtime.network.Lane;
 import wulan.runtime.task.Scheduler;
 import wulan.state.MasterClient;
@@ -20,7 +19,7 @@ public final class ClientLatencyReporter {
     dataLoop.executeTask(
         () ->
             dataLoop.scheduleRepeating(
-                ClientLatencyReport.INTERVAL_NANOS, () -> sendReport(runtime, masterClient)));
+                ClientLatencyReport.INTERVAL_NANOS, () -> sendReport(masterClient)));
   }
 
   /** Counts a search or a write that was answered with the HTTP {@code status}. Thread-safe. */
@@ -31,11 +30,10 @@ public final class ClientLatencyReporter {
     }
   }
 
-  private void sendReport(NodeRuntime runtime, MasterClient masterClient) {
+  private void sendReport(MasterClient masterClient) {
     ClientLatencyReport report =
         new ClientLatencyReport(requestCount.sumThenReset(), slowCount.sumThenReset());
-    if (report.requestCount() > 0
-        && Feature.PLACEMENT_FEEDBACK.isEnabled(runtime.getFormat().getVersion())) {
+    if (report.requestCount() > 0) {
       masterClient.queryMaster(
           report, ClientLatencyReport.INTERVAL_NANOS, Callback.createCallback(_ -> {}, _ -> {}));
     }

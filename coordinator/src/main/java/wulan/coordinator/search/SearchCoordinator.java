@@ -13,10 +13,7 @@ import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.KeyFormatter;
-import wulan.api.page.Composition;
 import wulan.api.query.Query;
-import wulan.api.script.Script;
-import wulan.api.search.SearchBody;
 import wulan.api.search.SearchResponse;
 import wulan.coordinator.admission.AdmissionController;
 import wulan.coordinator.admission.Permit;
@@ -43,8 +40,6 @@ import wulan.runtime.Ids;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.WulanException;
-import wulan.runtime.codec.Feature;
-import wulan.runtime.codec.RecordTrees;
 import wulan.runtime.memory.MemoryBudgets;
 import wulan.runtime.network.Lane;
 import wulan.runtime.network.NodeAddress;
@@ -402,7 +397,6 @@ public final class SearchCoordinator {
         request.timeoutNanos(),
         callback,
         (state, permit, done) -> {
-          checkFeatures(state.formatVersion(), request.body());
           SearchTargets targets = targetCache.resolveTargets(state, request.scope());
           targets.checkResultWindow(request.body().hits(), scroll);
           SearchTask task = new SearchTask(permit);
@@ -495,25 +489,5 @@ public final class SearchCoordinator {
                 done.onFailure(WulanException.convertException(exception));
               }
             }));
-  }
-
-  /** Throws a 400 if {@code body} uses a feature that {@code formatVersion} lacks. */
-  private static void checkFeatures(int formatVersion, SearchBody body) {
-    Script.checkEnabled(formatVersion, body);
-    Composition.checkEnabled(formatVersion, body);
-    if (!body.suggesters().isEmpty()) {
-      Feature.SUGGESTERS.checkEnabled(formatVersion, "[suggest]");
-    }
-    if (!Feature.RANK_FEATURE_QUERIES.isEnabled(formatVersion)
-        && RecordTrees.containsRecord(body, Query.RankFeature.class::isInstance)) {
-      Feature.RANK_FEATURE_QUERIES.checkEnabled(formatVersion, "a [rank_feature] query");
-    }
-    if (!Feature.KNN_QUERIES.isEnabled(formatVersion) && Query.Knn.occursIn(body)) {
-      Feature.KNN_QUERIES.checkEnabled(formatVersion, "a [knn] query");
-    }
-    if (!Feature.PERCOLATE_QUERIES.isEnabled(formatVersion)
-        && RecordTrees.containsRecord(body, Query.Percolate.class::isInstance)) {
-      Feature.PERCOLATE_QUERIES.checkEnabled(formatVersion, "a [percolate] query");
-    }
   }
 }

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -25,6 +27,7 @@ import wulan.runtime.ShardId;
 import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.MessageTypes;
 import wulan.runtime.network.NodeAddress;
+import wulan.runtime.network.Rpc;
 import wulan.state.MasterClient;
 import wulan.state.StateChange;
 import wulan.state.shard.ShardCopy;
@@ -39,6 +42,9 @@ class PublicationScaleTest {
   private final ControlPlaneCluster cluster = new ControlPlaneCluster(1, 3, DATA_NODE_COUNT, false);
   private final SplittableRandom random = new SplittableRandom(1);
   private long masterBytes;
+
+  /** The nodes that the leader calls in each commit, because they store its witness marks. */
+  private final Set<NodeAddress> markWitnesses = new HashSet<>();
 
   /** Scenarios 36 and 37. */
   @Test
@@ -61,7 +67,10 @@ class PublicationScaleTest {
     assertThat(leader.master.getStats().snapshotBytes()).isZero();
 
     cluster.network.addFilter(
-        (source, _, message) -> {
+        (source, destination, message) -> {
+          if (source.equals(leader.getAddress()) && message instanceof Rpc.Call) {
+            markWitnesses.add(destination);
+          }
           if (source.equals(leader.getAddress()) && message instanceof Publication) {
             masterBytes +=
                 MessageTypes.CODEC.encodeValue(message, FormatVersions.getLatest()).length;
@@ -95,7 +104,11 @@ class PublicationScaleTest {
   }
 
   private void sendChangesPastAnUnreadSocket(Node leader, ShardId shardId) {
-    Node frozen = cluster.dataNodes.getLast();
+    Node frozen =
+        cluster.dataNodes.reversed().stream()
+            .filter(node -> !markWitnesses.contains(node.getAddress()))
+            .findFirst()
+            .orElseThrow();
     frozen.machine.setPaused(true);
     Map<NodeAddress, Integer> unreadCounts = new HashMap<>();
     Cancellable filter =

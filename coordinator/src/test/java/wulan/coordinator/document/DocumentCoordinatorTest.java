@@ -6,16 +6,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import wulan.api.document.DocumentWrite;
-import wulan.api.document.WriteOptions;
-import wulan.api.write.RefreshPolicy;
-import wulan.api.write.WriteItem;
 import wulan.replication.protocol.ShardFailures;
 import wulan.replication.protocol.WriteResponse;
-import wulan.runtime.Callback;
 import wulan.runtime.Nanos;
 import wulan.runtime.WulanException;
-import wulan.state.StateChange;
 
 /** Retries of writes across failovers and hand-overs. */
 class DocumentCoordinatorTest extends DocumentCoordinatorFixture {
@@ -105,26 +99,6 @@ class DocumentCoordinatorTest extends DocumentCoordinatorFixture {
         .isBetween(0L, 100_000L);
   }
 
-  @Test
-  void retryInFormatVersion3NamesTheCommitPointFromBeforeTheFirstAttempt() {
-    view.applyChange(new StateChange.SetFormatVersion(3));
-    promoteCopy(0, 1);
-    submitWrite();
-    assertThat(awaitAttempt(0).getShard().items()).isEmpty();
-    awaitAttempt(0).sendReply(new WriteResponse.CommitPoint(40));
-    assertThat(awaitAttempt(1).getShard().retry()).isFalse();
-    assertThat(awaitAttempt(1).getShard().items()).hasSize(1);
-
-    simulation.runFor(Nanos.ofMillis(500));
-    promoteCopy(1, 2);
-    assertThat(awaitAttempt(2).getShard().retry()).isTrue();
-    assertThat(awaitAttempt(2).getShard().knownCommitPoint()).isEqualTo(40);
-    awaitAttempt(2).sendReply(new WriteResponse.RetryUnverified(41, Nanos.ofSeconds(3600)));
-
-    assertThat(awaitFailureType()).isEqualTo(ShardFailures.UNKNOWN_OUTCOME);
-    assertThat(attempts).hasSize(3);
-  }
-
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void sendsAnUnverifiedRetryAgainIfTheFormerPrimaryRefusedTheWrite(boolean refusalArrivesFirst) {
@@ -137,29 +111,6 @@ class DocumentCoordinatorTest extends DocumentCoordinatorFixture {
 
     assertThat(awaitAttempt(2).getShard().retry()).isFalse();
     awaitAttempt(2).sendReply(new WriteResponse.Completed(List.of(CREATED)));
-    assertThat(awaitResult()).isEqualTo(CREATED);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void asksForANewCommitPointInFormatVersion3BeforeItSendsARefusedWriteAgain(
-      boolean refusalArrivesFirst) {
-    view.applyChange(new StateChange.SetFormatVersion(3));
-    promoteCopy(0, 1);
-    submitWrite();
-    awaitAttempt(0).sendReply(new WriteResponse.CommitPoint(40));
-    awaitAttempt(1);
-    promoteCopy(1, 2);
-
-    for (int attemptIndex : refusalArrivesFirst ? List.of(1, 2) : List.of(2, 1)) {
-      awaitAttempt(attemptIndex).sendReply(attemptIndex == 1 ? TERM_ENDED : UNVERIFIED);
-      simulation.runFor(Nanos.ofMillis(100));
-    }
-
-    assertThat(awaitAttempt(3).getShard().items()).isEmpty();
-    awaitAttempt(3).sendReply(new WriteResponse.CommitPoint(41));
-    assertThat(awaitAttempt(4).getShard().retry()).isFalse();
-    awaitAttempt(4).sendReply(new WriteResponse.Completed(List.of(CREATED)));
     assertThat(awaitResult()).isEqualTo(CREATED);
   }
 
@@ -255,30 +206,5 @@ class DocumentCoordinatorTest extends DocumentCoordinatorFixture {
     submitWrite();
     awaitAttempt(0);
     promoteCopy(1, 2);
-  }
-
-  @Test
-  void unansweredRequestForACommitPointHasWrittenNothing() {
-    view.applyChange(new StateChange.SetFormatVersion(3));
-    promoteCopy(0, 1);
-    submitWrite();
-
-    assertThat(awaitAttempt(0).getShard().items()).isEmpty();
-    assertThat(awaitFailureType()).isEqualTo(ShardFailures.NOT_PRIMARY);
-  }
-
-  @Test
-  void writeWithZeroTimeoutFollowsItsCommitPoint() {
-    view.applyChange(new StateChange.SetFormatVersion(3));
-    promoteCopy(0, 1);
-    coordinator.writeDocuments(
-        List.of(
-            new DocumentWrite(
-                "listings", "a", null, new WriteItem.Delete(), WriteItem.Condition.NONE, false)),
-        new WriteOptions(0, RefreshPolicy.NONE, 1),
-        Callback.createCallback(outcomes::addAll, failure -> refusals.add(failure.getFailure())));
-    awaitAttempt(0).sendReply(new WriteResponse.CommitPoint(7));
-    awaitAttempt(1).sendReply(new WriteResponse.Completed(List.of(CREATED)));
-    assertThat(awaitResult()).isEqualTo(CREATED);
   }
 }

@@ -148,7 +148,6 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
             new StoreFiles(sharedDirectory, cache, maintenance::executeCleanup),
             sharedLimits,
             maintenance.getBudget(),
-            maintenance.getFormatVersion(),
             maintenance::createThreadFactory);
     scrubber = new StoreScrubber(openStores.values(), SCRUB_PAUSE_MILLIS);
   }

@@ -31,7 +31,7 @@ class DeletionStatisticsTest {
   private record Version(ShardSnapshot snapshot, Map<Integer, List<String>> wordsById) {}
 
   @ParameterizedTest
-  @CsvSource({"1, 3", "2, 4", "3, 4"})
+  @CsvSource({"1, 4", "2, 5", "3, 5"})
   void countsOnlyLiveDocuments(int seed, int formatVersion, @TempDir Path directory)
       throws IOException {
     SplittableRandom random = new SplittableRandom(seed);

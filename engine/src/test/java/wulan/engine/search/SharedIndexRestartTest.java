@@ -61,7 +61,7 @@ class SharedIndexRestartTest {
   }
 
   private final IndexSchemas schemas = new IndexSchemas();
-  private int formatVersion = FormatVersions.getLatest();
+
   private int dormantTickCount = Integer.MAX_VALUE;
   private LuceneStoreProvider provider;
   private SearchedGroup group;
@@ -81,7 +81,7 @@ class SharedIndexRestartTest {
     SharedLimits limits =
         new SharedLimits(
             64 << 20, 64 << 20, TAIL_DOC_COUNT, 1, Long.MAX_VALUE, 5, 0, dormantTickCount);
-    provider = TestIndices.createProvider(directory, schemas, limits, formatVersion);
+    provider = TestIndices.createProvider(directory, schemas, limits, FormatVersions.getLatest());
   }
 
   /** Opens every shard at its last commit. */
@@ -301,16 +301,6 @@ class SharedIndexRestartTest {
     }
 
     waitUntil(() -> listSharedFiles().isEmpty());
-  }
-
-  @Test
-  void leavesNoFileToAReleaseThatTheNodeCanReturnTo() throws IOException {
-    formatVersion = 3;
-    buildIndex();
-
-    provider.close();
-
-    assertThat(directory.resolve("shared")).doesNotExist();
   }
 
   /**

@@ -22,7 +22,6 @@ import wulan.runtime.NodeIdentity;
 import wulan.runtime.ShardId;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
-import wulan.runtime.codec.Feature;
 import wulan.state.ClusterState;
 import wulan.state.MasterRequest;
 import wulan.state.StateBuilder;
@@ -295,13 +294,11 @@ public final class BackupComponent implements MasterComponent {
                   .findFirst()
                   .orElse(null);
       SnapshotPolicy ended = policy.withLastStart(policy.lastStartMillis(), failure);
-      boolean recordsSuccess =
-          failure == null
-              && Feature.POLICY_SUCCESS_TIMES.isEnabled(builder.getState().formatVersion());
+
       applyChange(
           builder,
           new BackupChange.PutPolicy(
-              policy.name(), recordsSuccess ? ended.withLastSuccess(run.startMillis()) : ended));
+              policy.name(), failure == null ? ended.withLastSuccess(run.startMillis()) : ended));
     }
   }
 

@@ -11,7 +11,6 @@ import wulan.state.StateBuilder;
 import wulan.state.StateChange;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexNames;
-import wulan.state.index.IndexSettings;
 import wulan.state.index.IndexValidator;
 import wulan.state.node.NodeInfo;
 import wulan.state.settings.ClusterSettings;
@@ -52,7 +51,7 @@ public final class IndexCreation {
   /** Adds an index of a snapshot, or throws a 400. */
   public static void addRestoredIndex(StateBuilder builder, IndexMetadata metadata) {
     checkName(builder.getState(), metadata.name());
-    IndexSettings.checkFormatVersion(metadata.settings(), builder.getState().formatVersion());
+
     addIndex(builder, metadata);
   }
 

@@ -150,8 +150,7 @@ public final class MetadataComponent implements MasterComponent {
             // Every node must know the version, and a rollback must remain possible.
             Math.min(state.getEncodingVersion(), IndexMetadata.LATEST_ANALYSIS_VERSION));
     problems.runCheck(() -> IndexSettings.checkRequiredCopyCount(metadata.settings()));
-    problems.runCheck(
-        () -> IndexSettings.checkFormatVersion(metadata.settings(), state.formatVersion()));
+
     IndexValidation.validateNewIndex(validator, metadata, problems);
     return metadata;
   }
@@ -246,7 +245,7 @@ public final class MetadataComponent implements MasterComponent {
     long addedCopyCount = 0;
     for (IndexUpdate update : updates) {
       if (!update.updated.equals(update.previous)) {
-        IndexSettings.checkFormatVersion(update.updated.settings(), state.formatVersion());
+
         addedCopyCount += update.updated.getCopyCount() - update.previous.getCopyCount();
         changes.add(new StateChange.PutIndex(update.updated));
       }

@@ -11,7 +11,6 @@ import wulan.runtime.Json;
 import wulan.runtime.Unit;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
-import wulan.runtime.codec.Feature;
 import wulan.state.ClusterState;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
@@ -46,7 +45,7 @@ public final class TemplateUpdate {
       throw WulanException.createIllegalArgument(
           "a cluster holds at most " + MAX_TEMPLATE_COUNT + " templates and search pipelines");
     } else if (template.kind() == Template.Kind.SEARCH_PIPELINE) {
-      Feature.COMPOSED_PAGES.checkEnabled(state.formatVersion(), "a search pipeline");
+
       return List.of(new StateChange.PutTemplate(template.getKey(), template));
     }
     IndexSettings.REGISTRY.validateSettings(template.settings());

@@ -25,7 +25,7 @@ public record Heartbeat(
   public static final long INTERVAL_NANOS = Nanos.ofMillis(400);
 
   /**
-   * The master's committed state was current {@code confirmationAgeNanos} before this was sent.
+   * Answers a heartbeat. No node reads {@code confirmationAgeNanos}, which is 0.
    *
    * @param receiverBootId the process whose heartbeat of {@code sentNanos} is answered
    * @param historyMissing whether the master lacks the receiver's position, and so ignores it

@@ -39,9 +39,6 @@ final class EarlyMarks {
    */
   List<NodeInfo> selectNodes(
       ClusterState state, List<NodeInfo> nodes, Predicate<NodeInfo> overdue, long tick) {
-    if (state.grantors().isLegacy()) {
-      return List.of();
-    }
     // Short pauses are expected of a slow node, and its copies could not rejoin after a mark.
     List<NodeInfo> failedNodes =
         nodes.stream().filter(node -> node.dataNode() && !node.slow()).filter(overdue).toList();

@@ -111,9 +111,7 @@ final class FailureDetector {
       Observation observation = watchNode(node);
       // The previous master has already been silent for an election timeout, or answers at once.
       long silenceTicks = node.getId().equals(state.masterId()) ? OVERDUE_TICKS : 0;
-      if (!state.grantors().isLegacy()) {
-        silenceTicks = Math.max(silenceTicks, contacts.getSilenceTicks(node.identity()));
-      }
+      silenceTicks = Math.max(silenceTicks, contacts.getSilenceTicks(node.identity()));
       observation.heartbeatTick -= silenceTicks;
       network.sendMessage(node.getAddress(), new Heartbeat.Probe());
     }
@@ -309,11 +307,8 @@ final class FailureDetector {
         : latenesses[latenesses.length - Math.max(2, latenesses.length / 10)];
   }
 
-  /** In format version 3, nodes send no lease requests. */
   private double getOwnLateness(NodeInfo node) {
-    return Math.max(
-        watchNode(node).latenessTicks,
-        state.grantors().isLegacy() ? 0 : contacts.getLatenessTicks(node.identity()));
+    return Math.max(watchNode(node).latenessTicks, contacts.getLatenessTicks(node.identity()));
   }
 
   /**

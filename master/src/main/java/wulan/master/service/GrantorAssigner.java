@@ -7,7 +7,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.consensus.Member;
 import wulan.lease.GrantorPlanner;
-import wulan.runtime.codec.Feature;
 import wulan.state.ClusterState;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
@@ -38,10 +37,9 @@ final class GrantorAssigner {
   void assignGrantors(StateBuilder builder, long acknowledgedVersion) {
     ClusterState state = builder.getBaseState();
     List<Member> voters = voterSupplier.get();
-    if (!Feature.SHORT_STATE_LEASE.isEnabled(state.formatVersion())
-        || (settledState != null
-            && builder.getState().nodes() == settledState.nodes()
-            && voters.equals(settledVoters))) {
+    if (settledState != null
+        && builder.getState().nodes() == settledState.nodes()
+        && voters.equals(settledVoters)) {
       return;
     }
     GrantorTable table =

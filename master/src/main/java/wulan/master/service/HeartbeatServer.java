@@ -171,8 +171,7 @@ final class HeartbeatServer {
       reachSurvey.handleMisdirectedHeartbeat(sender);
       return;
     }
-    long confirmedNanos = raft.getConfirmedNanos(current.term);
-    if (confirmedNanos == 0 || current.state.initialName().isEmpty()) {
+    if (raft.getConfirmedNanos(current.term) == 0 || current.state.initialName().isEmpty()) {
       return;
     }
     ClusterState state = current.state;
@@ -204,7 +203,7 @@ final class HeartbeatServer {
                 current.term,
                 state.version(),
                 state.hash(),
-                lane.scheduler().getNanos() - confirmedNanos,
+                0,
                 mayJoin));
   }
 

@@ -275,8 +275,7 @@ final class MasterTerm implements MasterContext {
     ClusterState state = committed.getState();
     long commitNanos = scheduler.getNanos();
     publisher.publishToAll();
-    // In format version 3, a heartbeat reply grants a lease for the version that it names. So a
-    // version is acknowledged only after the replies name it.
+
     dependencies
         .heartbeatServer()
         .setState(

@@ -20,7 +20,6 @@ import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.WulanException;
-import wulan.runtime.codec.Feature;
 import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
 import wulan.state.MasterRequest;
@@ -278,14 +277,13 @@ final class NodeMembership implements MasterComponent {
               .inheritWalWitnesses(registered)
               .withReplaying(node.dataNode() && !disk.earlierBoots().isEmpty());
     }
-    if (Feature.NODE_PROBLEMS.isEnabled(state.formatVersion())) {
-      // Health must not be green between this join and the first report of the process.
-      node =
-          node.withProblems(
-              new NodeProblems(
-                  node.masterEligible(),
-                  registered == null ? List.of() : registered.problems().damagedShards()));
-    }
+
+    // Health must not be green between this join and the first report of the process.
+    node =
+        node.withProblems(
+            new NodeProblems(
+                node.masterEligible(),
+                registered == null ? List.of() : registered.problems().damagedShards()));
     for (NodeInfo other : state.nodes().values()) {
       if (other.online()
           && other.getAddress().equals(node.getAddress())

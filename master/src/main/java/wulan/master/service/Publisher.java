@@ -21,7 +21,6 @@ import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
-import wulan.runtime.codec.Feature;
 import wulan.runtime.network.Lane;
 import wulan.runtime.network.NodeAddress;
 import wulan.state.ClusterState;
@@ -136,9 +135,7 @@ final class Publisher {
   /** Publishes the committed state. Grantors go first, since every acknowledgement needs them. */
   void publishToAll() {
     ClusterState state = committed.getState();
-    usesRelays =
-        Publication.isLargeCluster(state)
-            && Feature.RELAYED_PUBLICATION.isEnabled(runtime.getFormat().getVersion());
+    usesRelays = Publication.isLargeCluster(state);
     baseVersion =
         committed
             .getHistory()

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import wulan.master.DeferredRequestException;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.codec.FormatVersions;
 import wulan.state.index.IndexMetadata;
@@ -88,24 +87,6 @@ class PlacementSettingsTest {
 
     assertThatThrownBy(() -> master.putIndexSetting(index, RANGE_KEY, range))
         .hasMessageContaining("[" + range + "] for setting [" + RANGE_KEY + "]");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"index.auto_expand_replicas,0-1", "index.routing.allocation.total_shards_per_node,2"})
-  void refusesTheSettingBeforeTheUpgradeIsFinalized(String key, String value) {
-    ModelMaster upgradedMaster = new ModelMaster(1);
-    upgradedMaster.setFormatVersion(3);
-    IndexUuid index = upgradedMaster.createIndex("cars", 1, 1);
-
-    assertThatThrownBy(() -> upgradedMaster.putIndexSetting(index, key, value))
-        .hasMessageContaining(key)
-        .hasMessageContaining("finaliz");
-    Settings settings = Settings.EMPTY.withSetting(key, value);
-    assertThatThrownBy(
-            () ->
-                DeferredRequestException.runWithPreparations(
-                    () -> upgradedMaster.createIndex("bikes", settings, "{}")))
-        .hasMessageContaining(key);
   }
 
   @ParameterizedTest

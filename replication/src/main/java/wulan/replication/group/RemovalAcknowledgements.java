@@ -15,14 +15,13 @@ import wulan.state.MasterClient;
 public final class RemovalAcknowledgements {
   private final Scheduler scheduler;
   private final MasterClient masterClient;
-  private final AcknowledgedVersion clusterVersion;
+
   private final Map<NodeId, AcknowledgedVersion> nodeVersions = new HashMap<>();
   private Runnable listener = () -> {};
 
   public RemovalAcknowledgements(Scheduler scheduler, MasterClient masterClient) {
     this.scheduler = scheduler;
     this.masterClient = masterClient;
-    this.clusterVersion = new AcknowledgedVersion(scheduler, masterClient, () -> listener.run());
   }
 
   /** {@code newListener} runs after each acknowledgement. */
@@ -39,17 +38,8 @@ public final class RemovalAcknowledgements {
         .requestVersion(version);
   }
 
-  /** Requests the acknowledgement of {@code version} for every node. */
-  void requestClusterVersion(long version) {
-    clusterVersion.requestVersion(version);
-  }
-
   boolean isAcknowledged(NodeId nodeId, long version) {
     AcknowledgedVersion nodeVersion = nodeVersions.get(nodeId);
     return nodeVersion != null && nodeVersion.isAcknowledged(version);
-  }
-
-  boolean isClusterAcknowledged(long version) {
-    return clusterVersion.isAcknowledged(version);
   }
 }

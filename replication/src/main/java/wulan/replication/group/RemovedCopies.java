@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 import wulan.state.ClusterState;
 import wulan.state.lease.RemovalFence;
 import wulan.state.node.NodeInfo;
@@ -20,27 +19,15 @@ public final class RemovedCopies {
   /** The fences of the latest routing that were unacknowledged at the last check. */
   private final List<RemovalFence> fences = new ArrayList<>(0);
 
-  /** Null once every removal from before format version 4 is acknowledged. */
-  private @Nullable LegacyRemovals legacyRemovals;
-
   public RemovedCopies(RemovalAcknowledgements acknowledgements) {
     this.acknowledgements = acknowledgements;
-    this.legacyRemovals = new LegacyRemovals(acknowledgements);
   }
 
-  /**
-   * Takes a routing that {@code state} has introduced, and asks the master to confirm its fences.
-   *
-   * @param consecutive false if routings before this one can have been skipped
-   */
-  public void applyRouting(ShardRouting routing, ClusterState state, boolean consecutive) {
+  /** Takes the latest routing, and asks the master to confirm its fences. */
+  public void applyRouting(ShardRouting routing) {
     fences.clear();
     fences.addAll(routing.fences());
-    if (!state.grantors().allowsLegacyLease()) {
-      legacyRemovals = null;
-    } else if (legacyRemovals != null) {
-      fences.addAll(legacyRemovals.applyRouting(routing, state.version(), consecutive));
-    }
+
     fences.forEach(fence -> acknowledgements.requestVersion(fence.nodeId(), fence.version()));
   }
 
@@ -49,8 +36,7 @@ public final class RemovedCopies {
     if (!fences.isEmpty()) {
       fences.removeIf(fence -> acknowledgements.isAcknowledged(fence.nodeId(), fence.version()));
     }
-    return fences.isEmpty()
-        && (legacyRemovals == null || legacyRemovals.areUnobservedRemovalsAcknowledged());
+    return fences.isEmpty();
   }
 
   /** Describes, for an error message, what must happen before {@link #areFenced} is true. */

@@ -21,7 +21,6 @@ import wulan.engineapi.store.JobRecordIds;
 import wulan.replication.job.CursorRecord.Outcome;
 import wulan.replication.log.TermHistory;
 import wulan.replication.version.CopyDecision;
-import wulan.replication.version.Format3CopyPolicy;
 import wulan.replication.version.ReindexConflictPolicy;
 import wulan.replication.version.ReplacedRecord;
 import wulan.runtime.Failure;
@@ -31,7 +30,6 @@ import wulan.runtime.codec.RecordCodec;
 import wulan.runtime.codec.UnsupportedFormatException;
 import wulan.state.ClusterState;
 import wulan.state.index.IndexMetadata;
-import wulan.state.index.IndexState;
 import wulan.state.job.Job;
 
 /**
@@ -67,9 +65,7 @@ public final class JobBatchResolver {
   /** Decides about one item of a reindex. Throws a {@link WulanException} that fails the item. */
   public interface CopyPolicy {
     /** {@code excluded} is true if the job's script has skipped the item's document. */
-    CopyDecision decideItem(
-        ReplacedRecord replaced, boolean excluded, Format3CopyPolicy.SourceReader sourceReader)
-        throws IOException;
+    CopyDecision decideItem(ReplacedRecord replaced, boolean excluded) throws IOException;
   }
 
   /**
@@ -103,6 +99,16 @@ public final class JobBatchResolver {
     } catch (UnsupportedFormatException exception) {
       throw new IllegalStateException("nodes send only the cluster's format version", exception);
     }
+  }
+
+  /**
+   * Returns the 409 of a reindex that was planned in format version 3, whose rules lose changes.
+   */
+  public static WulanException createEarlierJobFailure() {
+    return new WulanException(
+        409,
+        "illegal_state_exception",
+        "this reindex was started before the upgrade to release 0.4.0 was finalized, and cannot continue; start it again");
   }
 
   /** Returns the job of a shard's request, or 0 if a client sent it. */
@@ -148,7 +154,7 @@ public final class JobBatchResolver {
             (id, page) -> routingsById.put(id, page.encodeRouting(state.getEncodingVersion())));
     resolver.reserveSeqNos(routingsById.size() + 1);
     firstFailure = cursor.failure();
-    List<WriteResult> results = resolveItems(job, items, startIndex, advance, cursor.position());
+    List<WriteResult> results = resolveItems(items, startIndex, advance, cursor.position());
     CursorRecord record =
         table.createRoot(
             new JobCursor(
@@ -176,11 +182,7 @@ public final class JobBatchResolver {
 
   /** A retryable failure ends the batch, so that the cursor leaves no gap. */
   private List<WriteResult> resolveItems(
-      Job job,
-      List<WriteItem> items,
-      int startIndex,
-      WriteItem.AdvanceCursor advance,
-      JobPosition done)
+      List<WriteItem> items, int startIndex, WriteItem.AdvanceCursor advance, JobPosition done)
       throws IOException {
     long[] seqNos = advance.seqNos();
     List<WriteResult> results = new ArrayList<>(items.size());
@@ -206,7 +208,7 @@ public final class JobBatchResolver {
         results.add(deferral != null ? deferral : SKIPPED);
         continue;
       }
-      WriteResult result = resolveItem(job, advance, item, itemIndex, ledger);
+      WriteResult result = resolveItem(advance, item, itemIndex, ledger);
       if (result == null) {
         break;
       } else if (result instanceof WriteResult.Failed(Failure failure) && failure.isRetryable()) {
@@ -223,7 +225,7 @@ public final class JobBatchResolver {
 
   /** Returns null if the item has to wait for the next part. */
   private @Nullable WriteResult resolveItem(
-      Job job, WriteItem.AdvanceCursor advance, WriteItem item, int itemIndex, SkipLedger ledger)
+      WriteItem.AdvanceCursor advance, WriteItem item, int itemIndex, SkipLedger ledger)
       throws IOException {
     counting = CopyDecision.Counting.BY_RESULT;
     if (isMatch(item)) {
@@ -232,18 +234,15 @@ public final class JobBatchResolver {
     return resolver.resolveJobItem(
         item,
         itemIndex,
-        (replaced, excluded, sourceReader) -> {
-          CopyDecision decision;
-          if (excluded) {
-            decision = ReindexConflictPolicy.excludeItem(advance, item, replaced);
-          } else if (item.condition() instanceof WriteItem.Merged) {
-            decision = ReindexConflictPolicy.mergeItem(advance, item, replaced);
-          } else {
-            decision =
-                new Format3CopyPolicy(findSwapSource(job), advance.source(), sourceReader)
-                    .decideItem(item, replaced);
+        (replaced, excluded) -> {
+          if (!(item.condition() instanceof WriteItem.Merged)) {
+            throw createEarlierJobFailure();
           }
-          if (advance.script() != null && item.condition() instanceof WriteItem.Merged) {
+          CopyDecision decision =
+              excluded
+                  ? ReindexConflictPolicy.excludeItem(advance, item, replaced)
+                  : ReindexConflictPolicy.mergeItem(advance, item, replaced);
+          if (advance.script() != null) {
             ledger.recordItem(item, excluded, decision, replaced.findLive());
           }
           counting = decision instanceof CopyDecision.Write write ? write.counting() : counting;
@@ -268,11 +267,6 @@ public final class JobBatchResolver {
     return !(item.condition() instanceof WriteItem.Merged
         || item.condition() instanceof WriteItem.Copied
         || item.condition() instanceof WriteItem.ExternalVersion);
-  }
-
-  private @Nullable IndexState findSwapSource(Job job) {
-    Job.Swap swap = job.header().swap();
-    return swap == null ? null : state.getIndex(swap.source());
   }
 
   private Outcome classifyResult(WriteItem item, WriteResult result) {

@@ -65,6 +65,11 @@ public final class NodeLog {
     return !hasReplayedRecords(shardId) && replay.getCorruptRanges().isEmpty();
   }
 
+  /** See {@link NodeFormat#getPreviousVersion}. */
+  public int getPreviousFormatVersion() {
+    return format.getPreviousVersion();
+  }
+
   /** Returns whether an earlier process has left a record of {@code shardId}. */
   public boolean hasReplayedRecords(ShardId shardId) {
     return replayedShards.contains(shardId);

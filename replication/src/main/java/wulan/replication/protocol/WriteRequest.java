@@ -74,12 +74,10 @@ public record WriteRequest(
    *     refused
    * @param retry whether an earlier attempt ended in a transport failure, was cancelled, or had an
    *     unknown outcome
-   * @param knownCommitPoint in format version 3, a sequence number that was committed before the
-   *     first attempt that can have been executed; otherwise -1
-   * @param items in format version 3, empty to ask for a {@link WriteResponse.CommitPoint}
+   * @param knownCommitPoint always -1
    * @param filter applies to every item, or null
    * @param aliases null if every item names the index itself
-   * @param firstAttempt null in format version 3, and for the batch of a job
+   * @param firstAttempt null for the batch of a job
    */
   public record Shard(
       ShardId shardId,

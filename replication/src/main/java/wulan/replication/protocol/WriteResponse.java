@@ -47,9 +47,4 @@ public record WriteResponse(
    */
   @TypeId(4)
   public record RetryUnverified(long seqNo, long ageNanos) implements Outcome {}
-
-  /** For a shard without items, in format version 3: a committed sequence number, or -1. */
-  @TypeId(5)
-  @Since(3)
-  public record CommitPoint(long seqNo) implements Outcome {}
 }

@@ -148,7 +148,7 @@ final class ClosedStoreReconciler {
    */
   private boolean isUnwrittenBeforeUpgrade(
       ClusterState state, IndexMetadata index, ShardRouting routing, ShardCopy copy) {
-    return state.formatVersion() == 3
+    return (state.formatVersion() == 3 || context.nodeLog.getPreviousFormatVersion() == 3)
         && index.analysisVersion() == 3
         && routing.primaryTerm() < MIN_RESTORED_TERM
         && !copy.isOnOldDisk(state)

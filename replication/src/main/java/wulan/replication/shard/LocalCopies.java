@@ -84,13 +84,13 @@ public final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
       for (LocalCopy copy : copies.values()) {
         ShardRouting routing = state.getShard(copy.shardId);
         if (routing != null) {
-          copy.removedCopies.applyRouting(routing, state, false);
+          copy.removedCopies.applyRouting(routing);
         }
       }
     } else {
       for (StateChange change : changes) {
         if (change instanceof StateChange.PutShard(ShardId shardId, ShardRouting routing)) {
-          applyShardChange(shardId, routing, state);
+          applyShardChange(shardId, routing);
         }
       }
     }
@@ -165,12 +165,11 @@ public final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
   }
 
   /** Each change is observed, because one state can add a copy and remove it again. */
-  private void applyShardChange(ShardId shardId, ShardRouting routing, ClusterState state) {
-    boolean tracked = copies.containsKey(shardId);
+  private void applyShardChange(ShardId shardId, ShardRouting routing) {
     addIfAssigned(shardId, routing);
     LocalCopy copy = copiesByHash.get(shardId);
     if (copy != null) {
-      copy.removedCopies.applyRouting(routing, state, tracked);
+      copy.removedCopies.applyRouting(routing);
     }
   }
 

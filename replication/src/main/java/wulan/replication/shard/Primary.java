@@ -12,7 +12,6 @@ import wulan.engineapi.store.Operation;
 import wulan.engineapi.store.ShardStore;
 import wulan.engineapi.store.StoredDocument;
 import wulan.replication.ReplicationContext;
-import wulan.replication.group.ReplicaProgress;
 import wulan.replication.group.ReplicationGroup;
 import wulan.replication.job.ShardScanner;
 import wulan.replication.protocol.GetRequest;
@@ -237,9 +236,9 @@ public final class Primary {
     if (allocationId == 0 || nowNanos < nextHandOverNanos || group.isClosed()) {
       return;
     }
-    long matchedSeqNo = findMatchedSeqNo(allocationId);
+
     boolean postponable = nowNanos < postponementDeadlineNanos;
-    if (postponable && writes.hasUnverifiableWrite(matchedSeqNo, PendingWrite::isPartlyExecuted)) {
+    if (postponable && writes.hasUnverifiableWrite(PendingWrite::isPartlyExecuted)) {
       return;
     }
     nextHandOverNanos = nowNanos + HAND_OVER_RETRY_NANOS;
@@ -263,28 +262,18 @@ public final class Primary {
             _ -> {
               if (!postponable) {
                 promote.onSuccess(Unit.INSTANCE);
-              } else if (writes.hasUnverifiableWrite(
-                  matchedSeqNo, PendingWrite::isPartlyExecuted)) {
+              } else if (writes.hasUnverifiableWrite(PendingWrite::isPartlyExecuted)) {
                 nextHandOverNanos = nowNanos;
                 writes.setPaused(false);
               } else {
-                answerExecutedWrites(matchedSeqNo, deadlineNanos, promote);
+                answerExecutedWrites(deadlineNanos, promote);
               }
             }));
   }
 
-  private long findMatchedSeqNo(long allocationId) {
-    return group.inSync.getReplicas().stream()
-        .filter(replica -> replica.allocationId == allocationId)
-        .mapToLong(ReplicaProgress::getMatchedSeqNo)
-        .max()
-        .orElse(-1);
-  }
-
   /** Waits for the visibility of the unverifiable writes, and forces the refresh that they need. */
-  private void answerExecutedWrites(
-      long matchedSeqNo, long deadlineNanos, Callback<Unit> callback) {
-    if (!writes.hasUnverifiableWrite(matchedSeqNo, PendingWrite::isExecuted)) {
+  private void answerExecutedWrites(long deadlineNanos, Callback<Unit> callback) {
+    if (!writes.hasUnverifiableWrite(PendingWrite::isExecuted)) {
       callback.onSuccess(Unit.INSTANCE);
       return;
     }
@@ -293,7 +282,6 @@ public final class Primary {
         callback.onResult(
             done -> {
               if (writes.hasUnverifiableWrite(
-                  matchedSeqNo,
                   write -> write.isExecuted() && write.call.refresh != RefreshPolicy.NONE)) {
                 group.awaitRefresh(group.log.getCommitPoint(), true, deadlineNanos, callback);
               } else {

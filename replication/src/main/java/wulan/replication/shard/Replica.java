@@ -13,7 +13,6 @@ import wulan.replication.log.RequestTable;
 import wulan.replication.log.ShardLog;
 import wulan.replication.store.StoreApplier;
 import wulan.replication.store.StoreDriver;
-import wulan.runtime.codec.Feature;
 import wulan.runtime.network.NodeAddress;
 
 /**
@@ -152,8 +151,7 @@ final class Replica {
     if (requests.needsSnapshot() && probe.requests() != null) {
       requests.restoreSnapshot(probe.requests(), context.scheduler.getNanos());
     }
-    return !requests.needsSnapshot()
-        || !Feature.REQUEST_TIMES.isEnabled(context.clusterView.getState().formatVersion());
+    return !requests.needsSnapshot();
   }
 
   /** Returns whether a message belongs to the matched session; asks for a probe if it is newer. */

@@ -124,10 +124,6 @@ public final class ShardRequestHandlers {
     gatherOutcomes(
         request.shards(),
         (WriteRequest.Shard shard, Consumer<WriteResponse.Outcome> done) -> {
-          if (shard.items().isEmpty()) {
-            readCommitPoint(shard.shardId(), request.stateVersion(), call.deadlineNanos, done);
-            return;
-          }
           awaitPrimary(
               shard.shardId(),
               request.stateVersion(),
@@ -152,21 +148,6 @@ public final class ShardRequestHandlers {
               .closeAfterReply(context.dataLane, sender.address(), reply)
               .onSuccess(new WriteResponse(outcomes, call.latestRequestTime, call.queueNanos));
         });
-  }
-
-  /** The commit point of any copy will do, so this does not wait for the primary to be active. */
-  private void readCommitPoint(
-      ShardId shardId,
-      long stateVersion,
-      long deadlineNanos,
-      Consumer<WriteResponse.Outcome> done) {
-    awaitCopy(
-        shardId,
-        stateVersion,
-        deadlineNanos,
-        Callback.createCallback(
-            copy -> done.accept(new WriteResponse.CommitPoint(copy.log.getCommitPoint())),
-            failure -> done.accept(new WriteResponse.NotExecuted(failure.getFailure()))));
   }
 
   /** The network can repeat an attempt that an earlier term or process of this node executed. */

@@ -40,11 +40,6 @@ public record DocumentVersions(
                 stamp.editCount(), stamp.repeatCount(), recreatedSeqNo, formerRoutings, copy));
   }
 
-  /** Returns the components that format version 3 has. */
-  public DocumentVersions removeHistory() {
-    return new DocumentVersions(version, externalVersion, externalWrite, marker, null);
-  }
-
   /** {@code source} is null for a delete. */
   public Operation createOperation(
       long primaryTerm,

@@ -34,7 +34,6 @@ import wulan.replication.version.VersionPolicy;
 import wulan.replication.write.UpdateScriptRunner.Decision;
 import wulan.runtime.Failure;
 import wulan.runtime.WulanException;
-import wulan.runtime.codec.Feature;
 import wulan.state.index.IndexMetadata;
 
 /**
@@ -231,8 +230,7 @@ final class OperationBuilder {
       WriteItem.@Nullable Action action)
       throws IOException {
     ReplacedRecord replaced = records.readReplacedRecord(item.id(), null, getNextSeqNo());
-    CopyDecision decision =
-        policy.decideItem(replaced, action == null, () -> records.findReadableSource(item.id()));
+    CopyDecision decision = policy.decideItem(replaced, action == null);
     if (replaced.seqNo() != getNextSeqNo()) {
       // The policy has appended records of the job, and a decision depends on its sequence number.
       return applyPolicy(item, itemIndex, policy, action);
@@ -487,16 +485,12 @@ final class OperationBuilder {
       return target.copiedVersions;
     }
     StoredDocument live = target.replaced.findLive();
-    DocumentVersions versions =
-        write.jobId != 0
-                && live != null
-                && target.item.action() instanceof WriteItem.Update update
-                && update.script() == null
-            ? VersionPolicy.computeRewrite(live)
-            : VersionPolicy.computeVersions(target.item, target.findRouting(), target.replaced);
-    return Feature.VERSION_STAMPS.isEnabled(shard.state().formatVersion())
-        ? versions
-        : versions.removeHistory();
+    return write.jobId != 0
+            && live != null
+            && target.item.action() instanceof WriteItem.Update update
+            && update.script() == null
+        ? VersionPolicy.computeRewrite(live)
+        : VersionPolicy.computeVersions(target.item, target.findRouting(), target.replaced);
   }
 
   private void checkCondition(Target target) {

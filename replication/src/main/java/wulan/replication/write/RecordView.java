@@ -115,15 +115,6 @@ final class RecordView {
     }
   }
 
-  byte @Nullable [] findReadableSource(String id) throws IOException {
-    try {
-      StoredDocument stored = findLatest(id, true);
-      return stored == null ? null : stored.source();
-    } catch (CorruptRecordException | ReadFailedException | WulanException _) {
-      return null;
-    }
-  }
-
   DocumentProcessor.@Nullable StoredSource findLiveSource(String id) {
     try {
       StoredDocument latest = findLatest(id, true);

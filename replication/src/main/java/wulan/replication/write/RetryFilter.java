@@ -91,7 +91,7 @@ final class RetryFilter {
     return Math.max(
         write.filteredSeqNo,
         first == null
-            ? write.request.knownCommitPoint()
+            ? -1
             : log.getTerms().findEndBeforeTerm(first.primaryTerm(), log.getLastSeqNo()));
   }
 

@@ -114,16 +114,14 @@ public final class WritePipeline {
    * matched at {@code matchedSeqNo} might not verify its retry. A job's retry needs only its
    * cursor.
    */
-  public boolean hasUnverifiableWrite(long matchedSeqNo, Predicate<PendingWrite> condition) {
+  public boolean hasUnverifiableWrite(Predicate<PendingWrite> condition) {
     return unansweredWrites.stream()
-        .filter(write -> write.jobId == 0 && isNearEviction(write, matchedSeqNo))
+        .filter(
+            write ->
+                write.jobId == 0
+                    && log.getRequests()
+                        .isNearEviction(write.firstSeqNo, context.scheduler.getNanos()))
         .anyMatch(condition);
-  }
-
-  /** Only a successor in format version 3 lacks the request IDs up to {@code matchedSeqNo}. */
-  private boolean isNearEviction(PendingWrite write, long matchedSeqNo) {
-    return (write.request.firstAttempt() == null && write.request.knownCommitPoint() < matchedSeqNo)
-        || log.getRequests().isNearEviction(write.firstSeqNo, context.scheduler.getNanos());
   }
 
   /** See {@link WriteScheduler#setCompletingRequests}. */

@@ -50,14 +50,8 @@ public final class ClusterWarnings {
     return Stream.concat(offlineNames, waitingNames).distinct().sorted().toList();
   }
 
-  /** A state of format version 3 lists no voters, so every registered master counts as one. */
   public static List<Grantor> listVoters(ClusterState state) {
-    return state.grantors().isLegacy()
-        ? state.nodes().values().stream()
-            .filter(NodeInfo::masterEligible)
-            .map(node -> Grantor.createGrantor(node.identity()))
-            .toList()
-        : state.grantors().listCurrentMembers(GrantorGroup.Kind.VOTERS);
+    return state.grantors().listCurrentMembers(GrantorGroup.Kind.VOTERS);
   }
 
   private static boolean isOnline(@Nullable NodeInfo node) {

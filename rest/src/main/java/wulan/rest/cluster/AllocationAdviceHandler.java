@@ -7,7 +7,6 @@ import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;
 import wulan.runtime.Json;
-import wulan.runtime.codec.Feature;
 import wulan.state.ClusterState;
 import wulan.state.admin.ReplicaAdviceRequest;
 import wulan.state.index.IndexState;
@@ -20,7 +19,6 @@ public record AllocationAdviceHandler(AdminContext context) implements RestHandl
     return context.prepareAction(
         request,
         (state, callback) -> {
-          Feature.PLACEMENT_FEEDBACK.checkEnabled(state.formatVersion(), "allocation advice");
           context
               .masterClient()
               .queryMaster(

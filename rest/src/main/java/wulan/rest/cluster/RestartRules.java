@@ -43,7 +43,6 @@ public final class RestartRules {
   /** Returns whether {@code node} is a master on an empty disk whose former ID is still a voter. */
   static boolean replacesVoter(ClusterState state, NodeInfo node) {
     return node.masterEligible()
-        && !state.grantors().isLegacy()
         && ClusterWarnings.listVoters(state).stream()
             .anyMatch(
                 voter ->

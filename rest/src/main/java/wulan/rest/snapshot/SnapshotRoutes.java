@@ -58,11 +58,6 @@ public final class SnapshotRoutes {
         snapshotPath + "/_status");
     router.registerRoute(
         "GET", Access.MONITOR, new ProgressHandler(context), "/_snapshot/_progress");
-    router.registerRoute(
-        "POST",
-        Access.ADMIN,
-        new FinalizeUpgradeHandler(context, service),
-        "/_cluster/upgrade/_finalize");
   }
 
   /** Returns the snapshots that names and wildcards select. A missing name is a 404 if required. */

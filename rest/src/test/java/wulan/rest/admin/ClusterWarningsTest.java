@@ -36,6 +36,7 @@ class ClusterWarningsTest {
 
   @Test
   void offlineMasterIsMissingUnlessTheStateShowsThatItIsNoVoter() {
+    setVoters(masters);
     assertThat(ClusterWarnings.listMissingVoters(builder.getState())).containsExactly("master-3");
 
     setVoters(masters.subList(0, 3));

@@ -2,6 +2,7 @@ package wulan.rest.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -16,6 +17,9 @@ import wulan.state.ClusterState;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
 import wulan.state.index.IndexMetadata;
+import wulan.state.lease.Grantor;
+import wulan.state.lease.GrantorGroup;
+import wulan.state.lease.GrantorTable;
 import wulan.state.mapping.Mapping;
 import wulan.state.node.NodeInfo;
 import wulan.state.node.NodeProblems;
@@ -38,6 +42,7 @@ class RestartRulesTest {
   })
   void masterWaitsOnlyIfACatchUpPreservesTheQuorum(String masters, boolean expected) {
     StateBuilder builder = new StateBuilder(ClusterState.EMPTY);
+    List<Grantor> voters = new ArrayList<>();
     for (int index = 0; index < masters.length(); index++) {
       char status = masters.charAt(index);
       NodeAddress address = new NodeAddress("node-" + index, 9700);
@@ -46,7 +51,10 @@ class RestartRulesTest {
           new NodeInfo(identity, "node-" + index, address, "", true, false, status != 'O', false)
               .withProblems(new NodeProblems(status == 'C', List.of()));
       builder.applyChange(new StateChange.PutNode(status == 'S' ? node.withShuttingDown() : node));
+      voters.add(Grantor.createGrantor(identity));
     }
+    GrantorGroup group = new GrantorGroup(GrantorGroup.Kind.VOTERS, voters, 1, 0);
+    builder.applyChange(new StateChange.PutGrantors(new GrantorTable(List.of(group), 0)));
 
     assertThat(RestartRules.findStopBlocker(builder.getState(), new NodeId(1)) != null)
         .isEqualTo(expected);

@@ -17,7 +17,7 @@ public final class FormatVersions {
    * The lowest version in which a node sends messages and writes its logs. Only a cluster that has
    * finalized this version can be upgraded node by node.
    */
-  public static final int MIN_CLUSTER = 3;
+  public static final int MIN_CLUSTER = 4;
 
   private FormatVersions() {}
 

@@ -18,11 +18,13 @@ import wulan.runtime.codec.FormatVersions;
  */
 public final class NodeFormat {
   private final RecordFile<BootRecord> file;
+  private final int previousVersion;
   private volatile BootRecord record;
   private volatile long boundClusterUuid;
 
-  private NodeFormat(RecordFile<BootRecord> file, BootRecord record) {
+  private NodeFormat(RecordFile<BootRecord> file, BootRecord record, int previousVersion) {
     this.file = file;
+    this.previousVersion = previousVersion;
     this.record = record;
   }
 
@@ -37,14 +39,21 @@ public final class NodeFormat {
                 previous.nodeId(),
                 previous.bootCount() + 1,
                 Math.max(previous.formatVersion(), FormatVersions.MIN_CLUSTER),
-                previous.formatClusterUuid());
+                previous.formatVersion() < FormatVersions.MIN_CLUSTER
+                    ? 0
+                    : previous.formatClusterUuid());
     file.writeRecord(current, current.formatVersion());
     file.reserveNextWrite();
-    return new NodeFormat(file, current);
+    return new NodeFormat(file, current, previous == null ? 0 : previous.formatVersion());
   }
 
   public BootRecord getBootRecord() {
     return record;
+  }
+
+  /** Returns the version that the directory had before this process, or 0 if it was new. */
+  public int getPreviousVersion() {
+    return previousVersion;
   }
 
   public int getVersion() {

@@ -9,7 +9,6 @@ import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.codec.EncodedMessage;
-import wulan.runtime.codec.Feature;
 import wulan.runtime.codec.MessageTypes;
 import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
@@ -23,12 +22,6 @@ import wulan.runtime.task.Scheduler;
  */
 final class RelayTransfers {
   private static final int FRAGMENT_BYTES = 256 << 10;
-
-  /**
-   * Without {@link Feature#RELAYED_FRAGMENTS}, a relay holds three copies of a whole message, so a
-   * larger one takes the direct link. This admits the largest request with default settings.
-   */
-  private static final int MAX_UNFRAGMENTED_BYTES = 112 << 20;
 
   /** Beyond this many bytes in the queue of a route, further messages are dropped. */
   private static final long MAX_QUEUED_BYTES = Runtime.getRuntime().maxMemory() / 4;
@@ -104,13 +97,7 @@ final class RelayTransfers {
     Route route = new Route(destination, relay);
     EncodedMessage encoded = encodeMessage(message);
     Outbox outbox = outboxes.get(route);
-    if (!Feature.RELAYED_FRAGMENTS.isEnabled(network.getFormatVersion())) {
-      if (encoded.getEncodedSize() > MAX_UNFRAGMENTED_BYTES) {
-        network.sendMessage(destination, message);
-      } else {
-        sendToRelay(route, encoded);
-      }
-    } else if (outbox == null) {
+    if (outbox == null) {
       outbox = new Outbox();
       outbox.messages.add(encoded);
       outbox.queuedBytes = encoded.getEncodedSize();

@@ -3,7 +3,6 @@ package wulan.runtime.network;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.NodeIdentity;
 
@@ -17,7 +16,6 @@ public final class RelayedChannel<M extends Message> {
   private final RelayRouter router;
   private final Class<M> type;
   private final Class<? extends M> responseType;
-  private final BooleanSupplier relaysAllowed;
 
   /** By peer, the relay of its latest request. A peer whose request was direct has no entry. */
   private final Map<NodeAddress, NodeAddress> responseRelays = new HashMap<>();
@@ -25,16 +23,11 @@ public final class RelayedChannel<M extends Message> {
   private BiConsumer<NodeIdentity, M> handler = (_, _) -> {};
 
   RelayedChannel(
-      Network network,
-      RelayRouter router,
-      Class<M> type,
-      Class<? extends M> responseType,
-      BooleanSupplier relaysAllowed) {
+      Network network, RelayRouter router, Class<M> type, Class<? extends M> responseType) {
     this.network = network;
     this.router = router;
     this.type = type;
     this.responseType = responseType;
-    this.relaysAllowed = relaysAllowed;
   }
 
   /** Registers the one handler of this channel's requests and responses. */
@@ -48,14 +41,14 @@ public final class RelayedChannel<M extends Message> {
     if (responseType.isInstance(message)) {
       relay = responseRelays.isEmpty() ? null : responseRelays.get(destination);
     } else {
-      relay = selectRequestRelay(destination);
+      relay = router.selectRelay(destination);
     }
     router.sendMessage(destination, relay, message);
   }
 
   /** As {@link Network#isWritable}, for the first hop of a request to {@code destination}. */
   public boolean isWritable(NodeAddress destination) {
-    NodeAddress relay = selectRequestRelay(destination);
+    NodeAddress relay = router.selectRelay(destination);
     return network.isWritable(relay == null ? destination : relay);
   }
 
@@ -81,10 +74,5 @@ public final class RelayedChannel<M extends Message> {
       responseRelays.remove(sender.address());
     }
     handler.accept(sender, type.cast(message));
-  }
-
-  private @Nullable NodeAddress selectRequestRelay(NodeAddress destination) {
-    NodeAddress relay = router.selectRelay(destination);
-    return relay != null && relaysAllowed.getAsBoolean() ? relay : null;
   }
 }

@@ -222,12 +222,11 @@ public final class Rpc {
 
   /**
    * Creates the channel for the messages of {@code type}, of which those of {@code responseType}
-   * answer the others. Its requests take only the direct link while {@code relaysAllowed} is false.
+   * answer the others.
    */
   public <M extends Message> RelayedChannel<M> createChannel(
-      Class<M> type, Class<? extends M> responseType, BooleanSupplier relaysAllowed) {
-    RelayedChannel<M> channel =
-        new RelayedChannel<>(network, router, type, responseType, relaysAllowed);
+      Class<M> type, Class<? extends M> responseType) {
+    RelayedChannel<M> channel = new RelayedChannel<>(network, router, type, responseType);
     channels.add(channel);
     return channel;
   }

@@ -24,7 +24,6 @@ import wulan.runtime.Json;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.WulanException;
-import wulan.runtime.codec.Feature;
 import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 import wulan.runtime.network.Message;
@@ -97,7 +96,6 @@ public record NodeStatsRoutes(AdminContext context, ProcessRuntime runtime, Node
     return context.prepareAction(
         request,
         (state, callback) -> {
-          Feature.NODE_STATISTICS.checkEnabled(state.formatVersion(), "[_nodes/stats]");
           List<NodeInfo> nodes = NodesInfoHandler.selectNodes(context, state, filters);
           context.collectResponses(
               nodes,

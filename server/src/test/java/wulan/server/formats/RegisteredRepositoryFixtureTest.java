@@ -17,7 +17,6 @@ import wulan.server.TestCluster;
  * monday}, and {@code unused} has only the marker of its registration.
  */
 class RegisteredRepositoryFixtureTest {
-  private static final String FINALIZE_PATH = "/_cluster/upgrade/_finalize";
 
   @TempDir Path directory;
   @AutoClose private TestCluster cluster;
@@ -34,11 +33,10 @@ class RegisteredRepositoryFixtureTest {
     startCluster();
 
     assertThat(takeSnapshot("unused")).contains("SUCCESS");
-    cluster.sendOk("POST", FINALIZE_PATH, null);
   }
 
   @Test
-  void refusesToFinalizeUntilEachRepositoryIsMountedOrRegisteredAgain() throws IOException {
+  void refusesSnapshotsUntilEachRepositoryIsMountedOrRegisteredAgain() throws IOException {
     Path usedDirectory = directory.resolve("repositories/used");
     Files.move(usedDirectory, directory.resolve("unmounted"));
     Files.createDirectory(usedDirectory);
@@ -47,21 +45,15 @@ class RegisteredRepositoryFixtureTest {
 
     assertThat(takeSnapshot("used")).contains("not mounted");
     assertThat(takeSnapshot("unused")).contains("not mounted");
-    assertThat(cluster.sendExpecting(400, "POST", FINALIZE_PATH, null).toString())
-        .contains("[unused, used]", "not mounted");
 
     Files.move(directory.resolve("unmounted"), usedDirectory, StandardCopyOption.REPLACE_EXISTING);
-    assertThat(cluster.sendExpecting(400, "POST", FINALIZE_PATH, null).toString())
-        .contains("repositories [unused]");
-    assertThat(getFormatVersion()).isEqualTo(3);
 
     cluster.sendExpecting(
         200,
         "PUT",
         "/_snapshot/unused?verify=false",
         "{'type':'fs','settings':{'location':'unused'}}");
-    cluster.sendOk("POST", FINALIZE_PATH, null);
-    assertThat(getFormatVersion()).isGreaterThan(3);
+    assertThat(takeSnapshot("unused")).contains("SUCCESS");
     cluster.sendOk("GET", "/_snapshot/used/monday", null);
   }
 
@@ -75,9 +67,5 @@ class RegisteredRepositoryFixtureTest {
     return cluster
         .sendRequest("PUT", "/_snapshot/" + repository + "/tuesday?wait_for_completion=true", null)
         .body();
-  }
-
-  private int getFormatVersion() {
-    return cluster.sendOk("GET", "/_cluster/upgrade", null).path("format_version").asInt();
   }
 }

@@ -13,7 +13,6 @@ import wulan.runtime.Callback;
 import wulan.runtime.Ids;
 import wulan.runtime.Nanos;
 import wulan.runtime.WulanException;
-import wulan.runtime.codec.Feature;
 import wulan.runtime.task.Scheduler;
 import wulan.snapshot.repository.RepositoryRoot;
 import wulan.snapshot.repository.RetentionRegister;
@@ -72,7 +71,7 @@ final class SnapshotRetention {
    */
   void markExpired(
       RepositoryDefinition definition, RepositoryRoot root, Callback<Set<Long>> callback) {
-    if (!isEnabled() || listPolicies(definition).isEmpty()) {
+    if (listPolicies(definition).isEmpty()) {
       callback.onSuccess(Set.of());
       return;
     }
@@ -93,13 +92,11 @@ final class SnapshotRetention {
    * snapshots of a policy that this cluster has changed or deleted.
    */
   void pollOwner(RepositoryDefinition definition) {
-    if (isEnabled()) {
-      checkOwner(
-          definition,
-          Callback.createCallback(
-              _ -> {},
-              failure -> LOG.debug("cannot read an owner token: {}", failure.getMessage())));
-    }
+
+    checkOwner(
+        definition,
+        Callback.createCallback(
+            _ -> {}, failure -> LOG.debug("cannot read an owner token: {}", failure.getMessage())));
   }
 
   /** Calls back with the register, which has an own token unless it is absent or contested. */
@@ -265,10 +262,6 @@ final class SnapshotRetention {
     return view.getState().backups().policies().values().stream()
         .filter(policy -> policy.spec().repository().equals(definition.name()))
         .toList();
-  }
-
-  private boolean isEnabled() {
-    return Feature.RETENTION_TOKENS.isEnabled(view.getState().formatVersion());
   }
 
   private boolean hasOwnToken(Stored stored) {

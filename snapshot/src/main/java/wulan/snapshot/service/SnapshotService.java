@@ -1,10 +1,7 @@
 package wulan.snapshot.service;
 
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,11 +11,9 @@ import wulan.runtime.Ids;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
-import wulan.runtime.codec.Feature;
 import wulan.runtime.network.Lane;
 import wulan.runtime.task.Scheduler;
 import wulan.snapshot.repository.BlobStore;
-import wulan.snapshot.repository.Repository;
 import wulan.snapshot.repository.RepositorySweep;
 import wulan.snapshot.repository.RetentionRegister;
 import wulan.snapshot.repository.SnapshotEntry;
@@ -88,7 +83,7 @@ public final class SnapshotService {
   public void claimRepository(
       ClusterState state, String repositoryName, long timeoutNanos, Callback<Unit> callback) {
     RepositoryDefinition definition = state.backups().getRepository(repositoryName);
-    Feature.RETENTION_TOKENS.checkEnabled(state.formatVersion(), "a claim");
+
     client.runAction(
         definition,
         repository -> new RetentionRegister(repository, SnapshotOwner.getId(state)).deleteContent(),
@@ -99,34 +94,6 @@ public final class SnapshotService {
                     MasterClient.Completion.VISIBLE,
                     timeoutNanos,
                     callback.onResult(_ -> callback.onSuccess(Unit.INSTANCE)))));
-  }
-
-  /** Calls back with the failure of each repository whose root this node cannot read, by name. */
-  public void listUnavailableRepositories(
-      ClusterState state, Callback<SortedMap<String, String>> callback) {
-    Set<String> pendingNames = new HashSet<>(state.backups().repositories().keySet());
-    SortedMap<String, String> failures = new TreeMap<>();
-    if (pendingNames.isEmpty()) {
-      callback.onSuccess(failures);
-    }
-    for (RepositoryDefinition definition : state.backups().repositories().values()) {
-      Runnable endRead =
-          () -> {
-            pendingNames.remove(definition.name());
-            if (pendingNames.isEmpty()) {
-              callback.onSuccess(failures);
-            }
-          };
-      client.runAction(
-          definition,
-          Repository::readRoot,
-          Callback.createCallback(
-              _ -> endRead.run(),
-              failure -> {
-                failures.put(definition.name(), failure.getFailure().reason());
-                endRead.run();
-              }));
-    }
   }
 
   /** Creates the indices of a restore, and calls back with its run once that is acknowledged. */

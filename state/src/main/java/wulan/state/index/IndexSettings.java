@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import wulan.runtime.WulanException;
-import wulan.runtime.codec.Feature;
 import wulan.state.settings.Setting;
 import wulan.state.settings.SettingRegistry;
 import wulan.state.settings.Settings;
@@ -203,22 +202,6 @@ public final class IndexSettings {
       throw WulanException.createIllegalArgument(
           "invalid %s[%d]: cannot be greater than number of shard copies [%d]"
               .formatted(REQUIRED_COPY_COUNT.key(), requiredCount, copyCount));
-    }
-  }
-
-  /** Throws a 400 if a master of {@code formatVersion} could not apply {@code settings}. */
-  public static void checkFormatVersion(Settings settings, int formatVersion) {
-    if (AUTO_EXPAND_REPLICAS.getValue(settings).isPresent()) {
-      Feature.PLACEMENT_SETTINGS.checkEnabled(
-          formatVersion, "the setting [" + AUTO_EXPAND_REPLICAS.key() + "]");
-    }
-    if (settings.values().containsKey(DEFAULT_SEARCH_PIPELINE.key())) {
-      Feature.COMPOSED_PAGES.checkEnabled(
-          formatVersion, "the setting [" + DEFAULT_SEARCH_PIPELINE.key() + "]");
-    }
-    if (settings.values().containsKey(TOTAL_SHARDS_PER_NODE.key())) {
-      Feature.PLACEMENT_SETTINGS.checkEnabled(
-          formatVersion, "the setting [" + TOTAL_SHARDS_PER_NODE.key() + "]");
     }
   }
 

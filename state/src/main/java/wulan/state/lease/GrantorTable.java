@@ -8,25 +8,18 @@ import wulan.runtime.NodeIdentity;
  * Every group from which some node can obtain a state lease.
  *
  * @param groups the current groups, and each replaced one until its replacement is acknowledged
- * @param legacyEndVersion the first version that has groups, until it is acknowledged, and
- *     otherwise 0. A node that lacks that version uses the 5 s lease of format version 3
+ * @param legacyEndVersion read only by release 0.4.0, and written as 0
  */
 public record GrantorTable(List<GrantorGroup> groups, long legacyEndVersion) {
-  /** The table of a cluster of format version 3. */
+  /** The table before the first version that a master of format version 4 or later commits. */
   public static final GrantorTable EMPTY = new GrantorTable(List.of(), 0);
 
   public GrantorTable {
     groups = List.copyOf(groups);
   }
 
-  /** Returns whether a node that has applied this table uses the lease of format version 3. */
-  public boolean isLegacy() {
+  public boolean isEmpty() {
     return groups.isEmpty();
-  }
-
-  /** Returns whether any node can still hold a lease of format version 3. */
-  public boolean allowsLegacyLease() {
-    return isLegacy() || legacyEndVersion != 0;
   }
 
   public @Nullable GrantorGroup findCurrentGroup(GrantorGroup.Kind kind) {

@@ -49,7 +49,6 @@ import wulan.runtime.NodeRuntime;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.EncodedMessage;
-import wulan.runtime.codec.Feature;
 import wulan.runtime.disk.NodeFormat;
 import wulan.runtime.memory.MemoryBudgets;
 import wulan.runtime.memory.ResponseBudget;
@@ -187,10 +186,6 @@ public final class ShardSearchService {
     if (bootId != identity.bootId()) {
       throw SearchFailures.createNoCopy("the node has restarted").toException();
     }
-  }
-
-  private long getMaxSmallResultBytes() {
-    return Feature.SMALL_QUERY_RESULTS.isEnabled(format.getVersion()) ? MAX_SMALL_RESULT_BYTES : -1;
   }
 
   private boolean isCopyingFiles() {
@@ -405,7 +400,7 @@ public final class ShardSearchService {
     private void runQuery(RunQuery query) {
       int shapeHash = query.request().shapeHash();
       work.setShort(queue.isShort(firstIndex, shapeHash));
-      new NodeQuery(searcher, query, shards, work, getMaxSmallResultBytes(), this::wrapResult)
+      new NodeQuery(searcher, query, shards, work, MAX_SMALL_RESULT_BYTES, this::wrapResult)
           .runQuery(
               queue.chooseTaskCount(firstIndex, shapeHash, shards.size()),
               Callback.createCallback(

@@ -26,7 +26,6 @@ import wulan.engine.index.format.IndexLayout.ColumnParts;
 import wulan.engine.index.format.IndexLayout.DictionaryParts;
 import wulan.engine.index.format.IndexLayout.PostingsParts;
 import wulan.engine.store.MetaFields;
-import wulan.runtime.codec.Feature;
 
 /**
  * Writes the live documents of any segments as one sorted index section, without analyzing them
@@ -168,9 +167,7 @@ public final class IndexMerger {
           sharesTerms = sharesTerms && term.equals(values.advanceTerm());
         }
       }
-      postings =
-          writer.finishField(
-              columnBuffer, Feature.STORED_FIELD_LENGTHS.isEnabled(goal.formatVersion()));
+      postings = writer.finishField(columnBuffer);
     }
     DictionaryParts valueTerms = null;
     if (sharesTerms && postings != null && values.advanceTerm() == null) {

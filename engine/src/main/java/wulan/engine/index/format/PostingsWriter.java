@@ -149,8 +149,7 @@ final class PostingsWriter {
   }
 
   /** Writes the last chunk and the dictionary. Returns null if no term was added. */
-  @Nullable PostingsParts finishField(ColumnBuffer buffer, boolean storesLengths)
-      throws IOException {
+  @Nullable PostingsParts finishField(ColumnBuffer buffer) throws IOException {
     writeChunk();
     IndexLayout.DictionaryParts terms = dictionary.finishDictionary(true);
     if (terms == null) {
@@ -164,9 +163,7 @@ final class PostingsWriter {
     }
     buffer.sortByDoc();
     IndexLayout.ColumnParts lengths =
-        storesLengths
-            ? new ColumnWriter(output, buffer, ColumnWriter.Usage.NORMS).writeColumn(null)
-            : null;
+        new ColumnWriter(output, buffer, ColumnWriter.Usage.NORMS).writeColumn(null);
     return new PostingsParts(
         terms, chunkOffsets, buffer.docCount, sumDocFreq, sumTotalTermFreq, lengths);
   }

@@ -16,8 +16,6 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
-import java.util.function.IntSupplier;
-import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,7 +24,6 @@ import wulan.engine.store.file.StoreFiles;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
 import wulan.runtime.budget.BackgroundBudget;
-import wulan.runtime.codec.Feature;
 import wulan.runtime.memory.MemoryBudget;
 import wulan.runtime.memory.MemoryBudgets;
 import wulan.runtime.task.PeriodicTasks;
@@ -95,7 +92,7 @@ public final class SharedIndexes implements Closeable {
   private final SharedLimits limits;
   private final StoreFiles files;
   private final BackgroundBudget budget;
-  private final IntSupplier formatVersion;
+
   private final MemoryBudget heap = MemoryBudgets.getCurrent().heap;
 
   /** Bounds the {@link LiveTermCounts} of all files. */
@@ -117,10 +114,9 @@ public final class SharedIndexes implements Closeable {
       StoreFiles files,
       SharedLimits limits,
       BackgroundBudget budget,
-      IntSupplier formatVersion,
       Function<String, ThreadFactory> threadFactories)
       throws IOException {
-    this.formatVersion = formatVersion;
+
     this.files = files;
     this.limits = limits;
     this.budget = budget;
@@ -193,9 +189,6 @@ public final class SharedIndexes implements Closeable {
     indexesByUuid.values().forEach(SharedIndex::close);
     List.of(flushPool, smallMergePool, smallImportPool, largeTaskPool)
         .forEach(ExecutorService::close);
-    if (!Feature.PERSISTENT_SHARED_INDEXES.isEnabled(formatVersion.getAsInt())) {
-      IOUtils.rm(files.getDirectory().getPath());
-    }
   }
 
   /** Returns whether an open store waits for its return to a shared index. Never blocks. */

@@ -138,9 +138,8 @@ class IndexFormatTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {3, 4})
-  void storesFieldLengthsFromFormatVersion4On(int formatVersion) throws IOException {
+  @Test
+  void storesFieldLengths() throws IOException {
     SegmentIndex tail =
         RandomSegments.indexDocuments(
             100,
@@ -152,11 +151,11 @@ class IndexFormatTest {
     StoredIndex index =
         RandomSegments.mergeSegments(
                 List.of(new IndexMerger.Input(tail, null, null)),
-                new OrderGoal(null, Map.of(), _ -> false, formatVersion))
+                new OrderGoal(null, Map.of(), _ -> false, 4))
             .index();
     Column lengths = ((StoredTerms) index.findTerms("body")).findLengths();
-    assertThat(lengths != null).isEqualTo(formatVersion == 4);
-    for (int doc = 0; lengths != null && doc < 100; doc++) {
+
+    for (int doc = 0; doc < 100; doc++) {
       assertThat(lengths.findValueIndex(doc) == Column.NO_VALUE ? 0 : lengths.readValue(doc))
           .isEqualTo(doc);
     }
