@@ -1,4 +1,4 @@
-# Deleting the protocols of 0.1.0 and 0.2.0
+# Deleting the protocols of earlier releases
 
 ## Problem
 
@@ -34,3 +34,17 @@ that start beside a running 0.1.0, is gone with the rest, so the copies of step 
 | `RecoveryTest.shardThatCannotCommitDoesNotPinTheWal` | Its second shard was a sole copy, whose witness was cut off. | That shard has a replica. |
 | `WriteSemanticsTest.stalledReplicaCausesRejectionsAndOneRemoval` | It counted the witness requests too. | It counts removals. |
 | `SearchCoordinatorTest.stopsWaitingForFrozenNodesOnceTheyAreMarkedOffline` | Version 3 probes an offline node for 500 ms: 2,053 ms against a bound of 1,700. | The bound includes the probe. |
+
+## The same step for 0.3.0, in release 0.5.0
+
+Nodes now speak version 4 from their first start, and a state of version 3 awaits its finalization. 25 gates are gone, and with them the 5 s lease, the request for a
+commit point, the unfragmented relay, the reindex rules of version 3, and the check of repositories before a finalization.
+
+- A directory of version 3 loses its `formatClusterUuid` when it is marked as version 4. Otherwise its messages would tell an unfinalized node of 0.4.0 that its cluster is finalized.
+- Three places wrote `getLatest()` on purpose or by habit, which 0.4.0 could not have read before the finalization: `confirm-stopped`, the consent to a master's move, and the segments of the shared index.
+- A reindex that was planned in version 3 can still run in a finalized cluster. It ends with a 409, because its rules are the ones that lose changes.
+- `ReindexUpgradeTest` used the deleted rules to create its input. It now opens `0.3.0-moved-copies.zip`, which release 0.3.0 wrote for the same cases.
+- The never-written shard of 0.3.0 was recognized by the state's version 3, which the last node to join no longer sees. The directory's previous version counts too. A node that is killed between its first start and its join
+  loses that evidence, and the empty shard then needs an operator.
+- `PublicationScaleTest` froze the last data node, and assumed that it stores no witness marks. With grantors in its first version the random draws changed, and it did: each master sent it one mark for each commit, 79 in 4 s.
+  The test now freezes the last node that stores none, with the same limits.

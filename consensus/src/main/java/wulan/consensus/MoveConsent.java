@@ -29,7 +29,7 @@ public record MoveConsent(long sequence) {
           "the data directory must be that of a cluster's only master; for any other node, pass its name and --url instead of --data-dir");
     }
     openFile(dataDirectory)
-        .writeRecord(new MoveConsent(records.getLast().sequence()), FormatVersions.getLatest());
+        .writeRecord(new MoveConsent(records.getLast().sequence()), FormatVersions.MIN_CLUSTER);
     return voter;
   }
 

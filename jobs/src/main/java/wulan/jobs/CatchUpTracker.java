@@ -74,14 +74,11 @@ final class CatchUpTracker {
   /**
    * Returns whether the stream has completed the pass.
    *
-   * @param lastSeqNo the end of the shard when the batch was read, or {@link Long#MAX_VALUE} from a
-   *     cluster with format version 3
+   * @param lastSeqNo the end of the shard when the batch was read
    */
   boolean recordBatch(int streamIndex, long copiedSeqNo, long lastSeqNo) {
     copiedSeqNos[streamIndex] = copiedSeqNo;
-    if (lastSeqNo == Long.MAX_VALUE) {
-      return false;
-    }
+
     lastSeqNos[streamIndex] = lastSeqNo;
     if (passEndSeqNos[streamIndex] == UNKNOWN) {
       passEndSeqNos[streamIndex] = lastSeqNo;

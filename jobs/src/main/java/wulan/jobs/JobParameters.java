@@ -66,7 +66,7 @@ public record JobParameters(
     return !(query instanceof Query.MatchAll) || !aliasFilters.isEmpty() || isLimited();
   }
 
-  /** Returns what a reindex copies after its documents. Version markers need format version 3. */
+  /** Returns what a reindex copies after its documents. */
   ScanRequest.Tombstones selectTombstones(Map<IndexUuid, Query> aliasFilters, long afterSeqNo) {
     return new ScanRequest.Tombstones(afterSeqNo, excludesDocuments(aliasFilters));
   }

@@ -12,8 +12,7 @@ import wulan.runtime.network.Message;
  * @param nowMillis the value of {@code now} in date math
  * @param statistics the statistics to score with, or null for each shard's own
  * @param defersTopHits whether a node can return hits of {@code top_hits} without their content
- * @param hashesDoubles always true. A node of release 0.3.0 reads it, and then hashes a float in
- *     {@code cardinality} as the double of its value, as later releases do
+ * @param hashesDoubles always true
  */
 @TypeId(790)
 public record ShardSearchRequest(

@@ -93,9 +93,7 @@ public final class BackupComponent implements MasterComponent {
     ClusterState state = builder.getState();
     switch (backupRequest) {
       case PutRepository put -> builder.applyOnce(put.requestId(), () -> putRepository(state, put));
-      // A node of release 0.3.0 repeats a request at once if it succeeds without an effect.
-      case BackupRequest.RecordRoot _, BackupRequest.RecordFingerprint _ ->
-          throw WulanException.createIllegalArgument("this release records no root or fingerprint");
+
       case BackupRequest.DrawRetentionToken(long token) -> {
         if (state.backups().retention().findSuccessor(token).isEmpty()) {
           long successor = Ids.generateId(context.getScheduler().getRandom());

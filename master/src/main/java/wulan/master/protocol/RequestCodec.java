@@ -4,7 +4,6 @@ import wulan.master.MetadataLimits;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.BinaryReader;
 import wulan.runtime.codec.EncodedMessage;
-import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.MessageTypes;
 import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
@@ -13,7 +12,6 @@ import wulan.runtime.network.Message;
 import wulan.state.ClusterState;
 import wulan.state.MasterRequest;
 import wulan.state.encoding.StateEncoding;
-import wulan.state.node.ConfirmStoppedRequest;
 
 /**
  * The form of a {@link MasterRequest} in a {@link MasterCalls.Submit}. The master always decodes it
@@ -39,11 +37,7 @@ public final class RequestCodec {
   public static EncodedMessage encodeRequest(
       MasterRequest request, ClusterState state, int formatVersion) {
     MessageTypes.registerTypes(request.getClass());
-    if (request instanceof ConfirmStoppedRequest) {
-      // A finalization needs every node to have joined, so it cannot precede this request. The
-      // resulting change exists in every version, and a master of release 0.3.0 answers with a 400.
-      return EncodedMessage.encodeNow(request, FormatVersions.getLatest(), 256);
-    } else if (request.isConditional()) {
+    if (request.isConditional()) {
       return EncodedMessage.encodeNow(request, formatVersion, 256);
     }
     byte[] data = MetadataLimits.encodeBoundedRequest(request, state, formatVersion);

@@ -20,16 +20,6 @@ public sealed interface BackupRequest extends MasterRequest {
   record PutRepository(long requestId, String name, @Nullable RepositoryDefinition definition)
       implements BackupRequest {}
 
-  /** Sent only by release 0.3.0, and refused. */
-  @TypeId(28816)
-  @Since(3)
-  record RecordRoot(RepositoryDefinition definition) implements BackupRequest {}
-
-  /** Sent only by release 0.3.0, and refused. */
-  @TypeId(28817)
-  @Since(3)
-  record RecordFingerprint(long fingerprint) implements BackupRequest {}
-
   /** Draws the successor of {@code token}, unless it has one; see {@link RetentionState}. */
   @TypeId(28818)
   @Since(4)

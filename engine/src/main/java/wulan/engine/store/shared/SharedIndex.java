@@ -19,7 +19,6 @@ import wulan.engine.index.format.OrderGoal;
 import wulan.engine.index.format.StoredIndex;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.budget.WorkClass;
-import wulan.runtime.codec.FormatVersions;
 
 /**
  * The shared index of one index's shards on this node. It has a {@link SharedState} while its
@@ -508,6 +507,6 @@ public final class SharedIndex {
         goal.indexSort(),
         filterStatistics.getShares().isEmpty() ? goal.filterShares() : filterStatistics.getShares(),
         goal.isPointField(),
-        FormatVersions.getLatest());
+        goal.formatVersion());
   }
 }
