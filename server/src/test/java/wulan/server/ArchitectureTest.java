@@ -12,6 +12,8 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import wulan.runtime.Failure;
 import wulan.runtime.task.PeriodicTasks;
 
@@ -97,6 +99,39 @@ class ArchitectureTest {
             DescribedPredicate.<JavaCall<?>>describe(
                 "a periodic task bypasses PeriodicTasks",
                 call -> call.getName().matches("scheduleWithFixedDelay|scheduleAtFixedRate")))
+        .check(CLASSES);
+  }
+
+  /** The time, heap or stack of these calls grows faster than the text that a client gives them. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+      java.util.regex.Pattern.(compile|matches).*                           ; BoundedPattern
+      org.apache.lucene.util.automaton.RegExp.<init>.*                      ; Regexps
+      java.util.Locale.(forLanguageTag|of|<init>|Builder).*                 ; LocaleTags
+      java.time.format.DateTimeFormatter.*[.](ofPattern|appendPattern).*    ; DateSyntaxes|StaticMethods
+      java.text.(Decimal|SimpleDate|Message)Format.(<init>|applyPattern).*  ; DecimalFormats
+      (com.ibm.icu|org.apache.lucene.analysis.icu.ICU).*                    ; Icu(Components|Normalization|TransformFilter)
+      """)
+  void onlyItsWrapperPassesTextToALibrary(String target, String wrapperNames) {
+    DescribedPredicate<JavaAccess<?>> bypassesWrapper =
+        DescribedPredicate.describe(
+            "a method outside of " + wrapperNames + " calls " + target,
+            access ->
+                access.getTarget().getFullName().matches(target)
+                    // The argument of a static initializer is a constant.
+                    && !access.getOrigin().getName().equals("<clinit>")
+                    && !access
+                        .getOriginOwner()
+                        .getName()
+                        .matches(".*\\.(" + wrapperNames + ")(\\$.*)?"));
+    noClasses()
+        .that()
+        .resideOutsideOfPackages("wulan.bench..", "wulan.testrunner..")
+        .should()
+        .accessTargetWhere(bypassesWrapper)
         .check(CLASSES);
   }
 

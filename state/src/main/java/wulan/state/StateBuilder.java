@@ -19,6 +19,7 @@ import org.pcollections.TreePSet;
 import org.pcollections.TreePVector;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeId;
+import wulan.runtime.OptionLimits;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.Feature;
 import wulan.runtime.codec.FormatVersions;
@@ -187,7 +188,9 @@ public final class StateBuilder {
       case StateChange.PutIndex(IndexMetadata metadata) -> putIndex(metadata);
       case StateChange.MergeMapping(IndexUuid uuid, JsonNode patch) -> {
         IndexMetadata metadata = requireIndex(uuid).metadata();
-        putIndex(metadata.withMapping(metadata.mapping().mergePatch(patch)));
+        putIndex(
+            metadata.withMapping(
+                OptionLimits.parseAccepted(() -> metadata.mapping().mergePatch(patch))));
       }
       case StateChange.PutFields(IndexUuid uuid, long version, List<FieldMapping> fields) -> {
         IndexMetadata metadata = requireIndex(uuid).metadata();

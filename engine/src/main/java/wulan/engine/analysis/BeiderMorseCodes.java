@@ -24,6 +24,19 @@ final class BeiderMorseCodes {
 
   private BeiderMorseCodes() {}
 
+  /**
+   * Returns the steps that encoding {@code word} takes, at about 10 ns each. The engine encodes the
+   * rest of a word again after each prefix.
+   */
+  static long estimateSteps(String word) {
+    if (!ENCODED_WORD.matcher(word).matches()) {
+      return 0;
+    }
+    long prefixCount =
+        word.chars().filter(character -> character == ' ' || character == '\'').count();
+    return (1 + prefixCount) * word.length() * (1000 + 60L * word.length());
+  }
+
   static Function<String, List<String>> createEncoder(ComponentOptions options) {
     NameType nameType =
         NameType.valueOf(

@@ -22,7 +22,7 @@ final class ChainAnalyzer extends Analyzer {
    */
   record Stage<T>(String name, String type, UnaryOperator<T> wrapper, boolean normalizing) {}
 
-  private static final Set<String> REMOVING_TYPES =
+  static final Set<String> REMOVING_TYPES =
       Set.of("stop", "suggest_stop", "length", "keep", "keep_types");
 
   /** The types whose output would change if their input had placeholders for removed tokens. */
@@ -50,6 +50,7 @@ final class ChainAnalyzer extends Analyzer {
       Supplier<Tokenizer> tokenizerFactory,
       List<Stage<TokenStream>> tokenFilters,
       boolean replacesFinalSurrogate) {
+    super(ComponentReuse.INSTANCE);
     this.replacesFinalSurrogate = replacesFinalSurrogate;
     this.charFilters = List.copyOf(charFilters);
     this.tokenizerName = tokenizerName;
@@ -162,7 +163,8 @@ final class ChainAnalyzer extends Analyzer {
   @Override
   protected TokenStreamComponents createComponents(String fieldName) {
     Tokenizer tokenizer = tokenizerFactory.get();
-    return new TokenStreamComponents(tokenizer, applyStages(tokenFilters, tokenizer, false));
+    return ComponentReuse.createComponents(
+        this, tokenizer::setReader, applyStages(tokenFilters, tokenizer, false));
   }
 
   @Override

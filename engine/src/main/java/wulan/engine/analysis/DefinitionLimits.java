@@ -5,6 +5,9 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import wulan.engine.query.Regexps;
+import wulan.runtime.OptionLimits;
 import wulan.runtime.WulanException;
 import wulan.runtime.regex.BoundedPattern;
 
@@ -25,6 +28,30 @@ public final class DefinitionLimits {
   private static final int MAX_STAGE_COUNT = 200;
 
   private static final List<String> COMPONENT_KINDS = List.of("char_filter", "tokenizer", "filter");
+
+  private static final Set<String> PATTERN_OPTIONS =
+      Set.of("pattern", "patterns", "keywords_pattern");
+
+  /** The options that only count toward the total size. Any other one has {@link OptionLimits}. */
+  private static final Set<String> DATA_OPTIONS =
+      Set.of(
+          "articles",
+          "char_filter",
+          "common_words",
+          "escaped_tags",
+          "filter",
+          "filters",
+          "keep_words",
+          "keywords",
+          "mappings",
+          "protected_words",
+          "replacement",
+          "rules",
+          "stem_exclusion",
+          "stopwords",
+          "synonyms",
+          "type_table",
+          "word_list");
 
   private final AnalysisSettings settings;
   private final Map<List<Object>, Long> sizesByReference = new HashMap<>();
@@ -92,8 +119,16 @@ public final class DefinitionLimits {
             kind + " [" + IndexAnalyzers.getComponentName(reference) + "]",
             definition,
             settings.analysisVersion());
-    for (String key : List.of("pattern", "patterns", "keywords_pattern")) {
-      options.getElements(key).forEach(BoundedPattern::checkLength);
+    for (Map.Entry<String, JsonNode> option : definition.properties()) {
+      String key = option.getKey();
+      if (PATTERN_OPTIONS.contains(key)) {
+        options.getElements(key).forEach(BoundedPattern::checkLength);
+      } else if (!DATA_OPTIONS.contains(key)) {
+        OptionLimits.checkLength(key, countCharacters(option.getValue()) - 1);
+      }
+    }
+    if (definition.path("type").asText().startsWith("simple_pattern")) {
+      Regexps.compilePattern(options.getString("pattern", ""));
     }
     long pairCount = SynonymRules.countPairs(options);
     if (pairCount > MAX_SYNONYM_PAIR_COUNT) {

@@ -27,7 +27,7 @@ public final class ExpansionLimits {
       NodeMemory.measureProcess().getDocumentIndexingBytes() / CHARACTER_BYTES;
 
   /** Growth is reported in steps of at least this many characters. */
-  private static final int REPORT_STEP_LENGTH = 4096;
+  static final int REPORT_STEP_LENGTH = 4096;
 
   private static final ScopedValue<LongConsumer> GROWTH_OBSERVER = ScopedValue.newInstance();
 

@@ -8,9 +8,6 @@ import java.io.Reader;
 import java.util.function.UnaryOperator;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.icu.ICUFoldingFilter;
-import org.apache.lucene.analysis.icu.ICUNormalizer2CharFilter;
-import org.apache.lucene.analysis.icu.ICUNormalizer2Filter;
-import org.apache.lucene.analysis.icu.ICUTransformFilter;
 import org.jspecify.annotations.Nullable;
 
 /** Lucene's ICU filters under the names of OpenSearch's ICU plugin. */
@@ -20,14 +17,12 @@ final class IcuComponents {
   /** Returns null for any other {@code type}. */
   static @Nullable UnaryOperator<TokenStream> findFilter(String type, ComponentOptions options) {
     return switch (type) {
-      case "icu_normalizer" -> {
-        Normalizer2 normalizer = createNormalizer(options, Normalizer2.Mode.COMPOSE);
-        yield input -> new ICUNormalizer2Filter(input, normalizer);
-      }
-      case "icu_folding" -> {
-        Normalizer2 normalizer = restrictCharacters(ICUFoldingFilter.NORMALIZER, options);
-        yield input -> new ICUFoldingFilter(input, normalizer);
-      }
+      case "icu_normalizer" ->
+          new IcuNormalization(createNormalizer(options, Normalizer2.Mode.COMPOSE))
+              ::createTokenFilter;
+      case "icu_folding" ->
+          new IcuNormalization(restrictCharacters(ICUFoldingFilter.NORMALIZER, options))
+              ::createTokenFilter;
       case "icu_transform" -> {
         String id = options.getString("id", "Null");
         int direction =
@@ -35,7 +30,7 @@ final class IcuComponents {
                 ? Transliterator.FORWARD
                 : Transliterator.REVERSE;
         // The filter changes its transliterator, so each stream has its own.
-        yield input -> new ICUTransformFilter(input, Transliterator.getInstance(id, direction));
+        yield input -> new IcuTransformFilter(input, id, direction);
       }
       default -> null;
     };
@@ -49,8 +44,7 @@ final class IcuComponents {
                 ? Normalizer2.Mode.COMPOSE
                 : Normalizer2.Mode.DECOMPOSE);
     return reader ->
-        ExpansionLimits.limitOutput(
-            reader, input -> new ICUNormalizer2CharFilter(input, normalizer));
+        ExpansionLimits.limitOutput(reader, new IcuNormalization(normalizer)::createCharFilter);
   }
 
   private static Normalizer2 createNormalizer(ComponentOptions options, Normalizer2.Mode mode) {

@@ -385,14 +385,19 @@ public final class IndexAnalyzers {
     return createComponent(
         "filter",
         reference,
-        (type, options) ->
-            new ChainAnalyzer.Stage<>(
-                getComponentName(reference),
-                TokenFilters.getStageType(type, options),
-                type.equals(Multiplexer.TYPE)
-                    ? createMultiplexer(reference, options, precedingChain)
-                    : TokenFilters.createTokenFilter(type, options, settings, precedingChain),
-                TokenFilters.NORMALIZING_TYPES.contains(type) || type.equals("icu_transform")));
+        (type, options) -> {
+          String name = getComponentName(reference);
+          String stageType = TokenFilters.getStageType(type, options);
+          UnaryOperator<TokenStream> filter =
+              type.equals(Multiplexer.TYPE)
+                  ? createMultiplexer(reference, options, precedingChain)
+                  : TokenFilters.createTokenFilter(type, options, settings, precedingChain);
+          return new ChainAnalyzer.Stage<>(
+              name,
+              stageType,
+              FilterGuard.guardFilter(name, stageType, filter),
+              TokenFilters.NORMALIZING_TYPES.contains(type) || type.equals("icu_transform"));
+        });
   }
 
   private UnaryOperator<TokenStream> createMultiplexer(

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.commons.codec.EncoderException;
@@ -33,13 +35,19 @@ final class PhoneticFilter extends TokenFilter {
   private final PositionIncrementAttribute increment =
       addAttribute(PositionIncrementAttribute.class);
   private final Function<String, List<String>> encoder;
+  private final ToLongFunction<String> stepEstimator;
+  private final FilterSteps steps = new FilterSteps("phonetic");
   private final boolean keepsOriginal;
   private final Deque<String> pendingTerms = new ArrayDeque<>();
   private @Nullable State token;
 
   private PhoneticFilter(
-      TokenStream input, Function<String, List<String>> encoder, boolean keepsOriginal) {
+      TokenStream input,
+      Function<String, List<String>> encoder,
+      ToLongFunction<String> stepEstimator,
+      boolean keepsOriginal) {
     super(input);
+    this.stepEstimator = stepEstimator;
     this.encoder = encoder;
     this.keepsOriginal = keepsOriginal;
   }
@@ -47,7 +55,11 @@ final class PhoneticFilter extends TokenFilter {
   static UnaryOperator<TokenStream> createFilter(ComponentOptions options) {
     Function<String, List<String>> encoder = createEncoder(options);
     boolean keepsOriginal = !options.getBoolean("replace", true);
-    return input -> new PhoneticFilter(input, encoder, keepsOriginal);
+    ToLongFunction<String> stepEstimator =
+        options.getString("encoder", "").toLowerCase(Locale.ROOT).startsWith("beider")
+            ? BeiderMorseCodes::estimateSteps
+            : _ -> 0;
+    return input -> new PhoneticFilter(input, encoder, stepEstimator, keepsOriginal);
   }
 
   private static Function<String, List<String>> createEncoder(ComponentOptions options) {
@@ -125,6 +137,7 @@ final class PhoneticFilter extends TokenFilter {
 
   private void queueTerms(String word) {
     if (!word.isEmpty() && word.length() <= MAX_TERM_LENGTH) {
+      steps.chargeSteps(stepEstimator.applyAsLong(word));
       encoder.apply(word).stream()
           .filter(code -> !code.isEmpty())
           .distinct()
@@ -139,5 +152,6 @@ final class PhoneticFilter extends TokenFilter {
   public void reset() throws IOException {
     super.reset();
     pendingTerms.clear();
+    steps.startText();
   }
 }

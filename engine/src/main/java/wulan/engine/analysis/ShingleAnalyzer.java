@@ -12,7 +12,7 @@ public final class ShingleAnalyzer extends AnalyzerWrapper {
   private volatile @Nullable Analyzer analyzerWithoutSynonyms;
 
   private ShingleAnalyzer(Analyzer delegate, int shingleSize) {
-    super(GLOBAL_REUSE_STRATEGY);
+    super(ComponentReuse.INSTANCE);
     this.delegate = delegate;
     this.shingleSize = shingleSize;
   }
@@ -61,7 +61,8 @@ public final class ShingleAnalyzer extends AnalyzerWrapper {
   @Override
   protected TokenStreamComponents wrapComponents(
       String fieldName, TokenStreamComponents components) {
-    return new TokenStreamComponents(
+    return ComponentReuse.createComponents(
+        this,
         components.getSource(),
         new FixedShingleFilter(components.getTokenStream(), shingleSize, " ", ""));
   }

@@ -21,9 +21,8 @@ import org.apache.lucene.analysis.pattern.SimplePatternTokenizer;
 import org.apache.lucene.analysis.th.ThaiTokenizer;
 import org.apache.lucene.analysis.util.CharTokenizer;
 import org.apache.lucene.util.automaton.Automaton;
-import org.apache.lucene.util.automaton.Operations;
-import org.apache.lucene.util.automaton.RegExp;
 import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
+import wulan.engine.query.Regexps;
 import wulan.runtime.regex.BoundedPattern;
 import wulan.state.index.IndexSettings;
 
@@ -114,9 +113,7 @@ final class Tokenizers {
 
   private static Automaton compileSimplePattern(ComponentOptions options) {
     try {
-      return Operations.determinize(
-          new RegExp(options.getString("pattern", "")).toAutomaton(),
-          Operations.DEFAULT_DETERMINIZE_WORK_LIMIT);
+      return Regexps.compileAcceptedPattern(options.getString("pattern", ""));
     } catch (TooComplexToDeterminizeException exception) {
       throw options.createError("option [pattern] is too complex: " + exception.getMessage());
     }

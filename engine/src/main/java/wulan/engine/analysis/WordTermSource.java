@@ -28,7 +28,6 @@ final class WordTermSource implements TermSource {
           "porter_stem",
           "kstem",
           "keyword_marker",
-          "keyword_repeat",
           "stemmer_override",
           "reverse",
           "apostrophe");
@@ -59,13 +58,18 @@ final class WordTermSource implements TermSource {
     this.lowercasesAlphanumerics = lowercasesAlphanumerics;
   }
 
+  /** Returns whether a filter of {@code type} changes each token by itself, in linear time. */
+  static boolean mapsEachToken(String type) {
+    return CHANGING_TYPES.contains(type) || TokenFilters.NORMALIZING_TYPES.contains(type);
+  }
+
   /** Returns whether a chain of these types gives a text the tokens of its words. */
   static boolean supportsChain(String tokenizerType, List<String> filterTypes) {
     boolean removesTokens = false;
     for (String type : filterTypes) {
       if (REMOVING_TYPES.contains(type) || (NGRAM_TYPES.contains(type) && !removesTokens)) {
         removesTokens = true;
-      } else if (!CHANGING_TYPES.contains(type) && !TokenFilters.NORMALIZING_TYPES.contains(type)) {
+      } else if (!mapsEachToken(type) && !type.equals("keyword_repeat")) {
         return false;
       }
     }

@@ -14,6 +14,7 @@ import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.field.Numbers;
 import wulan.runtime.Json;
+import wulan.runtime.OptionLimits;
 import wulan.runtime.WulanException;
 import wulan.state.mapping.DateFormat;
 import wulan.state.mapping.DynamicTemplate;
@@ -159,7 +160,9 @@ final class DynamicFields {
           root.findParameter("dynamic_date_formats") == null
               ? DEFAULT_DATE_FORMATS
               : root.getList("dynamic_date_formats").stream()
-                  .map(DateFormat::compilePattern)
+                  .map(
+                      pattern ->
+                          OptionLimits.parseAccepted(() -> DateFormat.compilePattern(pattern)))
                   .toList()) {
         if (format.matchesText(text)) {
           return addField(

@@ -2,10 +2,10 @@ package wulan.engine.highlight;
 
 import java.text.BreakIterator;
 import java.util.List;
-import java.util.Locale;
 import org.apache.lucene.search.highlight.SimpleHTMLEncoder;
 import org.apache.lucene.search.uhighlight.Passage;
 import wulan.api.query.Highlight;
+import wulan.runtime.LocaleTags;
 
 /** Turns passages into tagged and, if requested, HTML-encoded fragments. */
 final class FragmentFormatter {
@@ -33,7 +33,7 @@ final class FragmentFormatter {
     end = end < 0 ? content.length() : end;
     if (options.noMatchSize() < end - start) {
       BreakIterator words =
-          BreakIterator.getWordInstance(Locale.forLanguageTag(options.boundaryLocale()));
+          BreakIterator.getWordInstance(LocaleTags.parseLanguage(options.boundaryLocale()));
       words.setText(content);
       end = words.following(start + options.noMatchSize());
     }

@@ -5,6 +5,7 @@ import java.text.StringCharacterIterator;
 import java.util.Locale;
 import org.apache.lucene.search.uhighlight.Passage;
 import wulan.api.query.Highlight;
+import wulan.runtime.LocaleTags;
 
 /**
  * Chooses the fragment around each match of one field's content, as OpenSearch does: whole
@@ -27,7 +28,7 @@ final class FragmentScanner {
   FragmentScanner(Highlight.Field options, boolean usesWholeValues) {
     this.options = options;
     this.usesWholeValues = usesWholeValues;
-    Locale locale = Locale.forLanguageTag(options.boundaryLocale());
+    Locale locale = LocaleTags.parseLanguage(options.boundaryLocale());
     sentences = BreakIterator.getSentenceInstance(locale);
     words = BreakIterator.getWordInstance(locale);
   }

@@ -41,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.api.query.Highlight;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.SchemaField;
+import wulan.runtime.LocaleTags;
 
 /**
  * Highlights one field with Lucene's fast vector highlighter, on term vectors built from the
@@ -136,7 +137,7 @@ final class VectorHighlighting extends SimpleFragmentsBuilder {
   }
 
   private static BoundaryScanner createScanner(Highlight.Field options) {
-    Locale locale = Locale.forLanguageTag(options.boundaryLocale());
+    Locale locale = LocaleTags.parseLanguage(options.boundaryLocale());
     return switch (options.boundaryScanner()) {
       case SENTENCE -> new BreakIteratorBoundaryScanner(BreakIterator.getSentenceInstance(locale));
       case WORD -> new BreakIteratorBoundaryScanner(BreakIterator.getWordInstance(locale));

@@ -20,7 +20,7 @@ public final class SavedQuery {
 
   SavedQuery(byte[] json) {
     this.json = json;
-    query = QueryParser.parseQuery(Json.parseJson(json));
+    query = QueryParser.parseAcceptedQuery(Json.parseJson(json));
   }
 
   /** Throws a 400 unless {@code value} is a query whose result one document determines. */

@@ -15,8 +15,10 @@ import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.SortedSetDocValues;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.util.BytesRef;
+import wulan.dsl.query.QueryParser;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.query.QueryCompiler;
+import wulan.runtime.Json;
 import wulan.runtime.WulanException;
 
 /**
@@ -28,6 +30,7 @@ public record SavedQueryFields(String path) {
 
   /** Throws a 400 unless {@code saved} can be compiled for {@code schema}. */
   public static void checkQuery(SavedQuery saved, IndexSchema schema) {
+    QueryParser.parseQuery(Json.parseJson(saved.getJson())); // Applies the limits of a request.
     saved.checkFields(schema);
     QueryCompiler.createForSavedQuery(schema, 0).compileQuery(saved.getQuery());
   }

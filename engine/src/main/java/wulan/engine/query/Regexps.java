@@ -31,6 +31,12 @@ public final class Regexps {
     }
   }
 
+  /** Compiles the pattern of an index's definition, which can predate the limits of a request. */
+  public static Automaton compileAcceptedPattern(String pattern) {
+    return Operations.determinize(
+        new RegExp(pattern).toAutomaton(), Operations.DEFAULT_DETERMINIZE_WORK_LIMIT);
+  }
+
   static Automaton compilePattern(
       String pattern, String flags, boolean caseInsensitive, int workLimit) {
     PatternQueries.checkLength(pattern.length());

@@ -95,9 +95,9 @@ final class TermsParser {
     }
     return new TermFilter(
         include != null && include.isValueNode() ? include.asText() : null,
-        exclude != null && !exclude.isArray() ? options.getString("exclude") : null,
-        include != null && include.isArray() ? options.getStrings("include") : null,
-        exclude != null && exclude.isArray() ? options.getStrings("exclude") : List.of(),
+        exclude != null && !exclude.isArray() ? options.getText("exclude") : null,
+        include != null && include.isArray() ? options.getTexts("include") : null,
+        exclude != null && exclude.isArray() ? options.getTexts("exclude") : List.of(),
         partition,
         partitionCount);
   }

@@ -10,6 +10,7 @@ import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.DecimalFormats;
 import wulan.api.aggregation.ValueFormat;
+import wulan.runtime.OptionLimits;
 import wulan.state.mapping.DateFormat;
 import wulan.state.mapping.DateMath;
 
@@ -17,6 +18,7 @@ import wulan.state.mapping.DateMath;
 public final class ValuePrinter {
   private final ValueFormat format;
   private @Nullable DecimalFormat decimalFormat;
+  private @Nullable DateFormat dateFormat;
 
   public ValuePrinter(ValueFormat format) {
     this.format = format;
@@ -36,8 +38,12 @@ public final class ValuePrinter {
     } else if (format.kind() == ValueFormat.Kind.DATE) {
       ZoneId zone =
           format.timeZone() == null ? ZoneOffset.UTC : DateMath.parseZone(format.timeZone());
-      return DateFormat.compilePattern(pattern, format.locale())
-          .formatMillis(value.longValue(), zone);
+      if (dateFormat == null) {
+        // The pattern is a mapping's, or the request's parser has checked its length.
+        dateFormat =
+            OptionLimits.parseAccepted(() -> DateFormat.compilePattern(pattern, format.locale()));
+      }
+      return dateFormat.formatMillis(value.longValue(), zone);
     }
     if (decimalFormat == null) {
       decimalFormat = DecimalFormats.compilePattern(pattern);

@@ -13,6 +13,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Json;
 import wulan.runtime.NumberLiteralNode;
+import wulan.runtime.OptionLimits;
 import wulan.runtime.WulanException;
 
 /**
@@ -104,9 +105,29 @@ public final class JsonOptions {
     return value == null ? null : toScalar(key, value);
   }
 
-  /** A number is returned as it was sent. */
+  /** Returns a name or another option within {@link OptionLimits}; a number as it was sent. */
   public @Nullable String findString(String key) {
+    String text = findText(key);
+    OptionLimits.checkLength(key, text == null ? 0 : text.length());
+    return text;
+  }
+
+  /** As {@link #findString}, for data of any length, whose reader must bound its own work. */
+  public @Nullable String findText(String key) {
     return findScalar(key) == null ? null : toText(key, object.get(key));
+  }
+
+  public String getText(String key) {
+    getNode(key);
+    return requireNonNull(findText(key));
+  }
+
+  public String getText(String key, String defaultValue) {
+    return Objects.requireNonNullElse(findText(key), defaultValue);
+  }
+
+  public List<String> getTexts(String key) {
+    return toList(findNode(key), value -> toText(key, value));
   }
 
   /** A floating-point number is printed from its double, as in a {@code term} query. */
@@ -125,7 +146,9 @@ public final class JsonOptions {
   }
 
   public List<String> getStrings(String key) {
-    return toList(findNode(key), value -> toText(key, value));
+    List<String> texts = getTexts(key);
+    texts.forEach(text -> OptionLimits.checkLength(key, text.length()));
+    return texts;
   }
 
   public @Nullable Boolean findBoolean(String key) {

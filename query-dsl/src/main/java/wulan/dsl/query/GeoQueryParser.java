@@ -106,7 +106,7 @@ final class GeoQueryParser {
         }
       }
     }
-    String wkt = options.findString("wkt");
+    String wkt = options.findText("wkt");
     if (wkt != null) {
       Matcher box = WKT_BOX.matcher(wkt);
       if (!box.matches()) {

@@ -16,6 +16,7 @@ import wulan.dsl.script.ScriptParser;
 import wulan.dsl.search.HitsParser;
 import wulan.runtime.Failure;
 import wulan.runtime.Json;
+import wulan.runtime.OptionLimits;
 import wulan.runtime.WulanException;
 
 /** Parses the query DSL. Malformed input is a 400. */
@@ -24,6 +25,11 @@ public final class QueryParser {
   private static final String OBJECT_PARSER_ERROR = "x_content_parse_exception";
 
   private QueryParser() {}
+
+  /** As {@link #parseQuery}, without the limits of options, for a query that is stored. */
+  public static Query parseAcceptedQuery(JsonNode json) {
+    return OptionLimits.parseAccepted(() -> parseQuery(json));
+  }
 
   /** Parses an object such as {@code {"term": {...}}}. */
   public static Query parseQuery(JsonNode json) {
@@ -65,8 +71,7 @@ public final class QueryParser {
       case "range" -> parseFieldQuery(type, body, null, QueryParser::parseRange);
       case "exists" ->
           parseOptions(type, body, options -> new Query.Exists(options.getString("field")));
-      case "ids" ->
-          parseOptions(type, body, options -> new Query.Ids(options.getStrings("values")));
+      case "ids" -> parseOptions(type, body, options -> new Query.Ids(options.getTexts("values")));
       case "prefix" -> parseFieldQuery(type, body, "value", QueryParser::parsePrefix);
       case "wildcard" -> parseFieldQuery(type, body, "value", QueryParser::parseWildcard);
       case "regexp" -> parseFieldQuery(type, body, "value", QueryParser::parseRegexp);
@@ -290,7 +295,7 @@ public final class QueryParser {
   private static Query parsePrefix(String field, JsonOptions options) {
     return new Query.Prefix(
         field,
-        options.getString("value"),
+        options.getText("value"),
         options.getBoolean("case_insensitive", false),
         options.findString("rewrite"));
   }
@@ -298,7 +303,7 @@ public final class QueryParser {
   private static Query parseWildcard(String field, JsonOptions options) {
     return new Query.Wildcard(
         field,
-        options.getString(options.findNode("wildcard") != null ? "wildcard" : "value"),
+        options.getText(options.findNode("wildcard") != null ? "wildcard" : "value"),
         options.getBoolean("case_insensitive", false),
         options.findString("rewrite"));
   }
@@ -325,7 +330,7 @@ public final class QueryParser {
   private static Query parseRegexp(String field, JsonOptions options) {
     return new Query.Regexp(
         field,
-        options.getString("value"),
+        options.getText("value"),
         parseRegexpFlags(options),
         options.getBoolean("case_insensitive", false),
         TextQueryParser.parseMaxDeterminizedStates(options),

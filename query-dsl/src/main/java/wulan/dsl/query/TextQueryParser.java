@@ -94,7 +94,7 @@ final class TextQueryParser {
     if (!options.getBoolean("enable_position_increments", true)) {
       throw options.createFailure("[enable_position_increments] supports only [true]");
     }
-    String text = options.getString("query");
+    String text = options.getText("query");
     if (options.getBoolean("escape", false)) {
       text = text.replaceAll("[\\\\+\\-!():^\\[\\]\"{}~*?|&/]", "\\\\$0");
     }
@@ -120,7 +120,7 @@ final class TextQueryParser {
     return new Query.SimpleQueryString(
         new Query.MultiMatch(
             parseFields(options.getStrings("fields")),
-            options.getString("query"),
+            options.getText("query"),
             MultiMatchType.MOST_FIELDS,
             null,
             parseStringOptions(options, 0)),

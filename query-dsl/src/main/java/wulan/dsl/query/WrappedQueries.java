@@ -26,7 +26,7 @@ public final class WrappedQueries {
   static JsonNode decodeQuery(JsonOptions options) {
     byte[] json;
     try {
-      json = Base64.getDecoder().decode(options.getString("query"));
+      json = Base64.getDecoder().decode(options.getText("query"));
     } catch (IllegalArgumentException exception) {
       throw options.createFailure("[query] is not valid Base64: " + exception.getMessage());
     }

@@ -34,7 +34,7 @@ public final class ScriptParser {
       throw WulanException.createIllegalArgument(
           "stored scripts are not supported: send the script's [source] instead of its [id]");
     }
-    String source = options.getString(options.findNode("inline") != null ? "inline" : "source");
+    String source = options.getText(options.findNode("inline") != null ? "inline" : "source");
     JsonNode params = options.findNode("params");
     // PHP encodes an empty map as an array.
     if (params != null && !params.isObject() && !(params.isArray() && params.isEmpty())) {

@@ -205,7 +205,7 @@ final class CompositionParser {
   }
 
   private @Nullable PageCursor parseCursor(@Nullable Promotion promotion) {
-    String token = options.findString("cursor");
+    String token = options.findText("cursor");
     if (hasKey("search_after") && (token != null || promotion != null)) {
       throw SearchBodyParser.createShardsFailure(
           "[search_after] cannot be used with [cursor] or [promote]; page with [cursor] alone");

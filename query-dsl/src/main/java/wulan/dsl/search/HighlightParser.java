@@ -60,8 +60,8 @@ public final class HighlightParser {
 
     // Text always comes from the source, whatever this option says.
     options.findBoolean("force_source");
-    List<String> preTags = options.getStrings("pre_tags");
-    List<String> postTags = options.getStrings("post_tags");
+    List<String> preTags = options.getTexts("pre_tags");
+    List<String> postTags = options.getTexts("post_tags");
     if (!preTags.isEmpty() && postTags.isEmpty()) {
       throw WulanException.createParsingError("pre_tags are set but post_tags are not set");
     }

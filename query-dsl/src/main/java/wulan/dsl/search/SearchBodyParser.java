@@ -101,7 +101,7 @@ public final class SearchBodyParser {
     JsonNode pointInTime = options.findNode("pit");
     if (pointInTime != null) {
       JsonOptions pointInTimeOptions = new JsonOptions("pit", pointInTime);
-      pointInTimeId = pointInTimeOptions.getString("id");
+      pointInTimeId = pointInTimeOptions.getText("id");
       keepAliveNanos =
           Units.parseNanos("keep_alive", pointInTimeOptions.getString("keep_alive", "-1"));
       pointInTimeOptions.checkFullyRead();

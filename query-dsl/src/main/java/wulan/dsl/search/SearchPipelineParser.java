@@ -23,7 +23,7 @@ public final class SearchPipelineParser {
   /** Returns the fusion that {@code json} defines, or null if it has no processor. */
   public static @Nullable Fusion parsePipeline(JsonNode json) {
     JsonOptions options = new JsonOptions("search_pipeline", json);
-    options.findString("description");
+    options.findText("description");
     options.getInt("version", 0, Integer.MIN_VALUE);
     List<Fusion> fusions =
         List.of("request_processors", "response_processors", PHASE_PROCESSORS).stream()
@@ -56,7 +56,7 @@ public final class SearchPipelineParser {
     }
     JsonOptions options = new JsonOptions(type, json.get(type));
     options.findString("tag");
-    options.findString("description");
+    options.findText("description");
     options.findBoolean("ignore_failure"); // As in OpenSearch, a failed fusion fails the search.
     Fusion fusion =
         type.equals(RANK_PROCESSOR) ? parseRankFusion(options) : parseScoreFusion(options);

@@ -81,7 +81,7 @@ public final class SortParser {
                   name,
                   descending,
                   parseMode(options, descending),
-                  options.getString("missing", SortKey.MISSING_LAST),
+                  options.getText("missing", SortKey.MISSING_LAST),
                   options.findString("unmapped_type"),
                   options.findNode("numeric_type") == null
                       ? null

@@ -40,7 +40,7 @@ final class CollationParser {
       text.append(
           name.equals("suggestion")
               ? Collation.PLACEHOLDER
-              : new String(JsonStringEncoder.getInstance().quoteAsString(params.getString(name))));
+              : new String(JsonStringEncoder.getInstance().quoteAsString(params.getText(name))));
       if (text.length() > MAX_QUERY_LENGTH) {
         throw options.createFailure(
             "[query] can have at most " + MAX_QUERY_LENGTH + " characters with its params");

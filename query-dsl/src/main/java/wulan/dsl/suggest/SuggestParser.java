@@ -28,7 +28,7 @@ public final class SuggestParser {
       return List.of();
     }
     JsonOptions options = new JsonOptions("suggest", json);
-    String globalText = options.findString("text");
+    String globalText = options.findText("text");
     List<Suggester> suggesters = new ArrayList<>();
     for (String name : options.listKeys()) {
       if (!name.equals("text")) {
@@ -41,7 +41,7 @@ public final class SuggestParser {
 
   private static Suggester parseSuggester(
       String name, JsonOptions entry, @Nullable String globalText) {
-    String ownText = entry.findString("text");
+    String ownText = entry.findText("text");
     String text = ownText != null ? ownText : globalText;
     boolean isTerm = entry.findNode("term") != null;
     boolean isPhrase = entry.findNode("phrase") != null;

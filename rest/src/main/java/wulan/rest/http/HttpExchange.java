@@ -319,7 +319,7 @@ final class HttpExchange {
                   response,
                   server.dataLoop().getNanos() - startNanos));
       return rendered;
-    } catch (IOException | RuntimeException | OutOfMemoryError exception) {
+    } catch (IOException | RuntimeException | OutOfMemoryError | StackOverflowError exception) {
       // Exhausted direct memory does not end the JVM, and the client must still get a response.
       format = ResponseFormat.DEFAULT;
       return renderResponse(

@@ -51,7 +51,7 @@ public record FieldCapabilitiesHandler(AdminContext context) implements RestHand
     var resolveIndices = IndexParameters.parseIndices(request, IndexOptions.DEFAULT);
     JsonOptions body = new JsonOptions("field_caps_request", request.getJsonBody());
     List<String> patterns = new ArrayList<>(request.getList("fields"));
-    patterns.addAll(body.getStrings("fields"));
+    patterns.addAll(body.getTexts("fields"));
     // As in OpenSearch, the response can include an index that has no match of this filter.
     JsonNode indexFilter = body.findNode("index_filter");
     if (indexFilter != null) {

@@ -91,7 +91,7 @@ record ReindexHandler(JobService jobs) implements RestHandler {
 
   private static SearchScope parseScope(JsonOptions source) {
     List<String> indices =
-        source.getStrings("index").stream().flatMap(names -> Stream.of(names.split(","))).toList();
+        source.getTexts("index").stream().flatMap(names -> Stream.of(names.split(","))).toList();
     if (indices.isEmpty()) {
       throw WulanException.createValidationError(
           "use _all if you really want to copy from all existing indexes");

@@ -35,7 +35,7 @@ final class ContextHandlers {
     SearchResponseWriter writer = SearchResponseWriter.parseParameters(request);
     JsonOptions options =
         new JsonOptions("scroll", request.getJsonBody(), "illegal_argument_exception");
-    String idText = options.getString("scroll_id", request.getString("scroll_id", ""));
+    String idText = options.getText("scroll_id", request.getString("scroll_id", ""));
     long keepAliveNanos =
         Units.parseNanos("scroll", options.getString("scroll", request.getString("scroll", "-1")));
     options.checkFullyRead();
@@ -144,7 +144,7 @@ final class ContextHandlers {
       RestRequest request, String key, List<String> urlIds) {
     JsonOptions options =
         new JsonOptions("request", request.getJsonBody(), "illegal_argument_exception");
-    List<String> texts = options.findNode(key) == null ? urlIds : options.getStrings(key);
+    List<String> texts = options.findNode(key) == null ? urlIds : options.getTexts(key);
     options.checkFullyRead();
     if (texts.isEmpty()) {
       throw WulanException.createValidationError("no [" + key + "] specified");

@@ -175,7 +175,7 @@ final class MultiSearchHandler implements RestHandler {
     for (String key : HEADER_KEYS) {
       String defaultValue = request.getString(key);
       String value =
-          options.findNode(key) == null ? defaultValue : String.join(",", options.getStrings(key));
+          options.findNode(key) == null ? defaultValue : String.join(",", options.getTexts(key));
       if (value != null) {
         parameters.put(key, value);
       }

@@ -138,6 +138,22 @@ public final class StepBudget {
         : Math.min(remainingCount, sharedBudget.addText(textLength, patternLength));
   }
 
+  /**
+   * Charges work of a token filter on {@code textLength} further characters, and returns whether it
+   * is within the budget. A committed text has no such limit, because earlier releases had none.
+   */
+  public boolean tryChargeFilter(long stepCount, int textLength) {
+    if (sharedBudget == null ? origin != Origin.REQUEST : sharedBudget.origin != Origin.REQUEST) {
+      return true;
+    }
+    boolean isWithinBudget = stepCount <= addText(textLength, 0);
+    subtractSteps(stepCount);
+    if (!isWithinBudget) {
+      markExceeded();
+    }
+    return isWithinBudget;
+  }
+
   /** Returns the steps of all matches so far. */
   public long getUsedStepCount() {
     return usedStepCount;

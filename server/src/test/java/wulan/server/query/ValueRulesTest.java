@@ -93,6 +93,28 @@ class ValueRulesTest {
   }
 
   @Test
+  void refusesAnOptionThatIsTooLongForItsLibrary() {
+    sendJson("PUT", "/options/_doc/1?refresh=true", "{'at':'2027-01-01','title':'red bike'}");
+    String format = "[".repeat(2000) + "yyyy";
+    for (String body :
+        List.of(
+            "{'aggs':{'a':{'max':{'field':'at','format':'%s'}}}}".formatted(format),
+            "{'query':{'range':{'at':{'gte':'2027','format':'%s'}}}}".formatted(format),
+            "{'docvalue_fields':[{'field':'at','format':'%s'}]}".formatted(format),
+            "{'highlight':{'boundary_scanner_locale':'id%s','fields':{'title':{}}}}"
+                .formatted("-v1234".repeat(400)))) {
+      cluster.sendExpecting(400, "POST", "/options/_search", body);
+    }
+    cluster.sendExpecting(
+        400,
+        "PUT",
+        "/options/_mapping",
+        "{'properties':{'sold':{'type':'date','format':'%s'}}}".formatted(format));
+    assertThat(countMatches("options", "{'query_string':{'query':'bike" + " ".repeat(2000) + "'}}"))
+        .isOne();
+  }
+
+  @Test
   void findsAPhraseWithManyCombinationsOfSynonyms() {
     sendJson(
         "PUT",

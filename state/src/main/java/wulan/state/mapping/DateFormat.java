@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.LocaleTags;
+import wulan.runtime.OptionLimits;
 import wulan.runtime.WulanException;
 
 /**
@@ -15,7 +17,7 @@ public final class DateFormat {
   public static final String DEFAULT_PATTERN = "strict_date_optional_time||epoch_millis";
 
   /** The names of the root locale, with the weeks of ISO 8601, which Germany has. */
-  private static final Locale DEFAULT_LOCALE = Locale.forLanguageTag("und-u-rg-dezzzz");
+  private static final Locale DEFAULT_LOCALE = LocaleTags.parseTag("und-u-rg-dezzzz");
 
   public static final DateFormat DEFAULT = new DateFormat(DEFAULT_PATTERN, null, null, true);
   private static final DateFormat VERSION_2_DEFAULT =
@@ -47,8 +49,9 @@ public final class DateFormat {
   }
 
   private List<DateSyntax> compileAlternatives(String names) {
+    OptionLimits.checkLength("format", names.length());
     String tag = getLocaleTag();
-    Locale resolved = tag == null ? DEFAULT_LOCALE : Locale.forLanguageTag(tag.replace('_', '-'));
+    Locale resolved = tag == null ? DEFAULT_LOCALE : LocaleTags.parseTag(tag.replace('_', '-'));
     try {
       return Stream.of(names.split("\\|\\|", -1))
           .map(name -> DateSyntaxes.createSyntax(name, resolved, currentRules))

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.OptionLimits;
 
 /**
  * The definition of one field. Immutable.
@@ -96,6 +97,10 @@ public record FieldMapping(
 
   /** Returns the format by the rules of an index with {@code analysisVersion}. */
   public DateFormat getDateFormat(int analysisVersion) {
+    return OptionLimits.parseAccepted(() -> compileDateFormat(analysisVersion));
+  }
+
+  private DateFormat compileDateFormat(int analysisVersion) {
     String pattern = findString("format");
     String printPattern = findString("print_format");
     DateFormat format =

@@ -1,0 +1,223 @@
+package wulan.engine.document;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static wulan.engine.document.TestSchemas.SCHEMAS;
+import static wulan.engine.document.TestSchemas.assertRefusal;
+import static wulan.engine.document.TestSchemas.createIndex;
+import static wulan.engine.document.TestSchemas.listIndexedTerms;
+import static wulan.engine.document.TestSchemas.validateWrite;
+
+import com.ibm.icu.text.Normalizer2;
+import com.ibm.icu.text.Transliterator;
+import java.io.IOException;
+import java.io.StringReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.Tokenizer;
+import org.apache.lucene.analysis.core.KeywordTokenizer;
+import org.apache.lucene.analysis.core.WhitespaceTokenizer;
+import org.apache.lucene.analysis.icu.ICUFoldingFilter;
+import org.apache.lucene.analysis.icu.ICUNormalizer2CharFilter;
+import org.apache.lucene.analysis.icu.ICUTransformFilter;
+import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import wulan.api.query.Query;
+import wulan.engine.analysis.ExpansionLimits;
+import wulan.state.index.IndexMetadata;
+
+/** The work and the memory of every token filter are bounded, and stored texts stay indexable. */
+class FilterLimitsTest {
+  private static final String MAPPING = "{'properties':{'title':{'type':'text','analyzer':'a'}}}";
+  private static final List<String> SYLLABLES =
+      List.of(
+          "A", "e", " ", "\u0301", "\u0316", "\u00ad", "ﬁ", "ﷺ", "ｶ", "ﾞ", "ж", "東", "𝐀", "한",
+          "\u1161");
+
+  private final SchemaValidator validator = new SchemaValidator(SCHEMAS, _ -> Query.MATCH_ALL);
+
+  @Test
+  void reportsTheGrowthOfFoldingWhileItRuns() {
+    Analyzer analyzer = getAnalyzer(createFilterIndex("keyword", "icu_folding", ""));
+    List<Long> additions = new ArrayList<>();
+
+    ExpansionLimits.observeGrowth(additions::add, () -> analyzer.normalize("", "ﷺ".repeat(10_000)));
+
+    assertThat(additions).hasSizeGreaterThan(10).allMatch(count -> count < 20_000);
+  }
+
+  @Test
+  void refusesATransformWhosePartsMultiplyAToken() {
+    IndexMetadata index =
+        createFilterIndex("keyword", "icu_transform", "id':'" + "Any-Hex;".repeat(12));
+
+    assertRefusal(() -> validateWrite(index, null, "{'title':'a'}"), "limit of steps");
+  }
+
+  @Test
+  void refusesARunOfMarksForATransformUnlessItIsStored() {
+    IndexMetadata index = createFilterIndex("keyword", "icu_transform", "id':'Any-Latin");
+    String source = "{'title':'a" + "\u0301\u0316".repeat(600) + "'}";
+
+    assertRefusal(() -> validateWrite(index, null, source), "combining marks");
+    assertThat(listIndexedTerms(index, source)).hasSize(1);
+  }
+
+  /** Sorting the whole run, which is quadratic, would put all marks of one class first. */
+  @ParameterizedTest
+  @ValueSource(strings = {"filter", "char_filter"})
+  void sortsALongRunOfMarksInPieces(String kind) throws IOException {
+    IndexMetadata index =
+        createIndex(
+            MAPPING,
+            "{'analysis.analyzer.a.tokenizer':'keyword','analysis.analyzer.a.%s':'icu_normalizer'}"
+                .formatted(kind));
+
+    String term =
+        listTokens(getAnalyzer(index).tokenStream("", "x" + "\u0301\u0316".repeat(2000)))
+            .getFirst();
+
+    assertThat(term.indexOf('\u0301')).isLessThan(512);
+  }
+
+  @Test
+  void givesTheTokensAndOffsetsOfLucenesIcuComponents() throws IOException {
+    Random random = new Random(1);
+    Analyzer folding = getAnalyzer(createFilterIndex("keyword", "icu_folding", ""));
+    Analyzer normalizing =
+        getAnalyzer(
+            createIndex(
+                MAPPING,
+                "{'analysis.analyzer.a.tokenizer':'whitespace','analysis.analyzer.a.char_filter':'icu_normalizer'}"));
+    for (int round = 0; round < 50; round++) {
+      String text =
+          random
+              .ints(random.nextInt(2000), 0, SYLLABLES.size())
+              .mapToObj(SYLLABLES::get)
+              .collect(Collectors.joining());
+      Tokenizer words = new WhitespaceTokenizer();
+      words.setReader(
+          new ICUNormalizer2CharFilter(
+              new StringReader(text), Normalizer2.getNFKCCasefoldInstance()));
+      assertThat(listTokens(normalizing.tokenStream("", text))).isEqualTo(listTokens(words));
+      assertThat(listTokens(folding.tokenStream("", text)))
+          .isEqualTo(listTokens(new ICUFoldingFilter(createKeyword(text))));
+      String id =
+          List.of("Any-Latin", "NFD; [:Mn:] Remove; NFC", "Halfwidth-Fullwidth", "Cyrillic-Latin")
+              .get(round % 4);
+      Analyzer transform = getAnalyzer(createFilterIndex("keyword", "icu_transform", "id':'" + id));
+      assertThat(listTokens(transform.tokenStream("", text)))
+          .isEqualTo(
+              listTokens(
+                  new ICUTransformFilter(createKeyword(text), Transliterator.getInstance(id))));
+    }
+  }
+
+  @Test
+  void refusesALongCompoundUnlessItIsStored() {
+    IndexMetadata index = createFilterIndex("keyword", "dictionary_decompounder", "word_list':'ab");
+    String source = "{'title':'ab" + "c".repeat(2000) + "'}";
+
+    assertRefusal(() -> validateWrite(index, null, source), "at most 1024 characters");
+    assertThat(listIndexedTerms(index, source)).endsWith("ab");
+    validateWrite(index, source, source.replace("}", ",'price':1}"));
+  }
+
+  @Test
+  void refusesAChainThatMultipliesTokensAndEmitsNone() {
+    IndexMetadata index =
+        createIndex(
+            MAPPING,
+            "{'analysis.analyzer.a.tokenizer':'keyword','analysis.filter.c.type':'length','analysis.filter.c.min':9,"
+                + "'analysis.analyzer.a.filter':'%sc'}"
+                    .formatted("keyword_repeat,ngram,".repeat(22)));
+
+    assertRefusal(() -> validateWrite(index, null, "{'title':'sepeda'}"), "limit of steps");
+  }
+
+  @Test
+  void limitsTheWordsOfBeiderMorse() {
+    IndexMetadata index = createFilterIndex("whitespace", "phonetic", "encoder':'beider_morse");
+
+    validateWrite(index, null, "{'title':'" + "santoso ".repeat(1000) + "'}");
+    assertRefusal(
+        () ->
+            validateWrite(index, null, "{'title':'" + ("bcd".repeat(21) + " ").repeat(200) + "'}"),
+        "limit of steps");
+  }
+
+  @Test
+  void retainsNoBufferOfALongText() throws IOException {
+    Analyzer analyzer = getAnalyzer(createFilterIndex("keyword", "lowercase", ""));
+    TokenStream first = analyzer.tokenStream("", "short");
+    listTokens(first);
+    TokenStream second = analyzer.tokenStream("", "X".repeat(100_000));
+    listTokens(second);
+
+    try (TokenStream third = analyzer.tokenStream("", "short")) {
+      assertThat(second).isSameAs(first);
+      assertThat(third.getAttribute(CharTermAttribute.class).buffer().length).isLessThan(1000);
+    }
+  }
+
+  @Test
+  void refusesALargeSimplePatternUnlessItIsStored() {
+    IndexMetadata index =
+        createIndex(
+            MAPPING,
+            "{'analysis.analyzer.a.tokenizer':'t','analysis.tokenizer.t.type':'simple_pattern',"
+                + "'analysis.tokenizer.t.pattern':'(a{60}){60}|b'}");
+
+    assertRefusal(() -> validator.findPreparation(index, true), "too complex");
+    assertThat(listIndexedTerms(index, "{'title':'b'}")).containsExactly("b");
+  }
+
+  @Test
+  void refusesALongOptionUnlessItIsStored() {
+    IndexMetadata index =
+        createFilterIndex("keyword", "icu_transform", "id':'" + "Null;".repeat(300));
+
+    assertRefusal(() -> validator.findPreparation(index, true), "[id] can have at most 1024");
+    assertThat(listIndexedTerms(index, "{'title':'b'}")).containsExactly("b");
+  }
+
+  /** {@code option} is empty, or a key and a value without their outer quotes. */
+  private static IndexMetadata createFilterIndex(String tokenizer, String type, String option) {
+    return createIndex(
+        MAPPING,
+        "{'analysis.analyzer.a.tokenizer':'%s','analysis.analyzer.a.filter':'c','analysis.filter.c.type':'%s'%s}"
+            .formatted(
+                tokenizer, type, option.isEmpty() ? "" : ",'analysis.filter.c." + option + "'"));
+  }
+
+  private static Analyzer getAnalyzer(IndexMetadata index) {
+    return SCHEMAS.getSchema(index).getAnalyzer("a");
+  }
+
+  private static Tokenizer createKeyword(String text) {
+    Tokenizer tokenizer = new KeywordTokenizer();
+    tokenizer.setReader(new StringReader(text));
+    return tokenizer;
+  }
+
+  private static List<String> listTokens(TokenStream stream) throws IOException {
+    List<String> tokens = new ArrayList<>();
+    try (stream) {
+      CharTermAttribute term = stream.getAttribute(CharTermAttribute.class);
+      OffsetAttribute offset = stream.getAttribute(OffsetAttribute.class);
+      stream.reset();
+      while (stream.incrementToken()) {
+        tokens.add(term + " " + offset.startOffset() + " " + offset.endOffset());
+      }
+      stream.end();
+      tokens.add("end " + offset.endOffset());
+    }
+    return tokens;
+  }
+}
