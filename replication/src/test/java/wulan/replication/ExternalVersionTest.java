@@ -41,13 +41,14 @@ final class ExternalVersionTest extends WriteTestBase {
   }
 
   @Test
-  void firstEventFollowsUnversionedWrites() {
+  void firstEventMustExceedTheVersionOfUnversionedWrites() {
     assertThat(
             writeItems(
                 createIndexItem("a", "1"),
                 createIndexItem("a", "2"),
-                withVersion(createIndexItem("a", "event"), 0)))
-        .containsExactly("CREATED 1", "UPDATED 2", "UPDATED 3");
+                withVersion(createIndexItem("a", "outdated"), 2),
+                withVersion(createIndexItem("a", "event"), 3)))
+        .containsExactly("CREATED 1", "UPDATED 2", "400", "UPDATED 3");
   }
 
   @Test

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A request changes only the indices and aliases that it names. {@code cars-2} is the live one. */
 class DestructiveRequestTest {
@@ -146,6 +147,20 @@ class DestructiveRequestTest {
     cluster.sendExpecting(200, "POST", "/_aliases", removal);
 
     cluster.sendExpecting(200, "GET", "/cars-1", null);
+    cluster.sendExpecting(404, "GET", "/cars-2", null);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"*", "**", "_all", "cars-1,*", "*?expand_wildcards=all"})
+  void deletesEveryIndexOnlyIfTheSettingIsExplicitlyFalse(String expression) {
+    assertThat(cluster.sendExpecting(400, "DELETE", "/" + expression, null).toString())
+        .contains("action.destructive_requires_name");
+    cluster.sendExpecting(400, "POST", "/_aliases", "{'actions':[{'remove_index':{'index':'*'}}]}");
+    assertThat(listAliasedIndices("cars-all")).hasSize(2);
+
+    setRequiresName("false");
+    cluster.sendExpecting(200, "DELETE", "/" + expression, null);
+
     cluster.sendExpecting(404, "GET", "/cars-2", null);
   }
 

@@ -131,8 +131,6 @@ class ReindexUpgradeTest {
 
     assertThat(response.at("/failures/0/cause/reason").asText()).contains("a new index");
     cluster.sendOk("GET", "/plain-copy/_doc/1", null);
-    JsonNode overwritten = sendReindex(200, "plain", APPLY_DELETES + ",'version_type':'internal'");
-    assertThat(overwritten.path("deleted").asInt()).isOne();
   }
 
   /** The source has version 3, so only the client's version 9 is known to be newer. */

@@ -68,16 +68,25 @@ class ReindexVersionTest {
   }
 
   @Test
-  void keepsANewerDocumentUnlessTheVersionTypeIsInternal() {
+  void keepsANewerDocumentAlsoIfTheVersionTypeIsInternal() {
     sendEvent(201, "stale", "1", 5, "active");
     sendEvent(201, "fresh", "1", 6, "sold");
 
     sendReindex(409, "'stale'", "'fresh'");
     assertThat(getStatus("fresh", "1")).isEqualTo("sold");
 
-    sendReindex(200, "'stale'", "'fresh','version_type':'internal'");
-    assertThat(getStatus("fresh", "1")).isEqualTo("active");
-    sendEvent(200, "fresh", "1", 6, "sold");
+    sendReindex(409, "'stale'", "'fresh','version_type':'internal'");
+    assertThat(getStatus("fresh", "1")).isEqualTo("sold");
+  }
+
+  @Test
+  void keepsANewerTombstoneIfTheVersionTypeIsInternal() {
+    sendEvent(201, "backup", "1", 5, "active");
+    sendEvent(404, "current", "1", 6, null);
+
+    sendReindex(409, "'backup'", "'current','version_type':'internal'");
+
+    cluster.sendExpecting(404, "GET", "/current/_doc/1", null);
   }
 
   @Test
@@ -92,7 +101,7 @@ class ReindexVersionTest {
         201, "PUT", "/mirror/_doc/rerouted?routing=a&version=9&version_type=external", "{}");
 
     sendReindex(200, "'origin','query':{'ids':{'values':['older']}}", "'mirror'");
-    sendReindex(200, "'origin'", "'mirror','version_type':'internal'");
+    sendReindex(409, "'origin'", "'mirror','version_type':'internal'");
     assertThat(getStatus("mirror", "older")).isEqualTo("active");
     JsonNode response = sendReindex(200, "'origin'", "'mirror','deletes':'apply'");
 
@@ -134,7 +143,8 @@ class ReindexVersionTest {
     assertThat(getStatus(copy, "sold")).isEqualTo("sold");
     assertThat(getStatus(copy, "renewed")).isEqualTo("renewed");
     cluster.sendExpecting(404, "GET", "/" + copy + "/_doc/deleted", null);
-    sendEvent(200, copy, "sold", 1, "first event");
+    // A 409 would show that the copy has an external version.
+    sendEvent(400, copy, "sold", 1, "first event");
   }
 
   @Test

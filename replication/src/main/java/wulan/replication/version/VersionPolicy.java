@@ -30,6 +30,31 @@ public final class VersionPolicy {
     return conflict != null ? conflict : findOverflow(routing, replaced);
   }
 
+  /**
+   * Returns why the external version of {@code condition} is ambiguous, or null. If the record has
+   * no external version, one that its {@code _version} has reached is either outdated or the first
+   * of a feed. Accepting it would undo an edit, and a feed would take a conflict for success.
+   */
+  public static @Nullable String findAmbiguity(
+      WriteItem.Condition condition, ReplacedRecord replaced) {
+    if (!(condition instanceof WriteItem.ExternalVersion event)) {
+      return null;
+    }
+    StoredDocument latest = replaced.findLatest();
+    if (latest == null
+        || latest.externalVersion() >= 0
+        || latest.marker() != null
+        || event.version() > latest.version()
+        || (event.allowEqual() && event.version() == latest.version())) {
+      return null;
+    }
+    return ("the external version [%d] is not above the _version [%d] of a document that was %s"
+            + " without an external version. If the write is based on an outdated read, read the"
+            + " document again and send a version above its _version. If it is the first event of"
+            + " a feed, give the feed higher versions, or let it fill a new index")
+        .formatted(event.version(), latest.version(), latest.deleted() ? "deleted" : "written");
+  }
+
   /** Returns the versions after a write that has no conflict. */
   public static DocumentVersions computeVersions(
       WriteItem item, @Nullable String routing, ReplacedRecord replaced) {

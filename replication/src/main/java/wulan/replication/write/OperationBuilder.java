@@ -494,13 +494,18 @@ final class OperationBuilder {
   }
 
   private void checkCondition(Target target) {
+    if (target.copiedVersions != null) {
+      return;
+    }
+    WriteItem item = target.item;
     String conflict =
-        target.copiedVersions != null
-            ? null
-            : VersionPolicy.findConflict(
-                target.item.condition(), target.findRouting(), target.replaced);
+        VersionPolicy.findConflict(item.condition(), target.findRouting(), target.replaced);
     if (conflict != null) {
-      throw createConflict(target.item, conflict);
+      throw createConflict(item, conflict);
+    }
+    String ambiguity = VersionPolicy.findAmbiguity(item.condition(), target.replaced);
+    if (ambiguity != null) {
+      throw createFailure(400, "illegal_argument_exception", "[" + item.id() + "]: " + ambiguity);
     }
   }
 

@@ -22,7 +22,7 @@ public record DeleteIndexHandler(AdminContext context) implements RestHandler {
     return context.prepareUpdate(
         request,
         state -> {
-          IndexParameters.checkDestructive(state, expression);
+          IndexParameters.checkDeletion(state, expression);
           return new MetadataRequest.DeleteIndices(
               IndexParameters.listUuids(
                   IndexResolver.resolveConcreteIndices(state, expression, options)));

@@ -56,6 +56,21 @@ public final class IndexParameters {
     return indices.stream().map(index -> index.metadata().uuid()).toList();
   }
 
+  /**
+   * As {@link #checkDestructive}. Unless the setting is explicitly false, it also refuses an {@code
+   * expression} that selects every index.
+   */
+  static void checkDeletion(ClusterState state, List<String> expression) {
+    checkDestructive(state, expression);
+    if (!ClusterSettings.DESTRUCTIVE_REQUIRES_NAME.isSet(state)
+        && expression.stream().anyMatch(name -> name.matches("_all|\\*+"))
+        && expression.stream().noneMatch(name -> name.startsWith("-"))) {
+      throw WulanException.createIllegalArgument(
+          "%s would delete every index; name the indices, use a narrower pattern, or set [%s] to false"
+              .formatted(expression, ClusterSettings.DESTRUCTIVE_REQUIRES_NAME.key()));
+    }
+  }
+
   /** Throws a 400 if {@code expression} is more than names, and the cluster requires names. */
   static void checkDestructive(ClusterState state, List<String> expression) {
     if (ClusterSettings.DESTRUCTIVE_REQUIRES_NAME.getValue(state)

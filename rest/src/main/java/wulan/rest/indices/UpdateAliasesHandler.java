@@ -44,7 +44,7 @@ public record UpdateAliasesHandler(
         state -> {
           actions.stream()
               .filter(AliasAction.RemoveIndex.class::isInstance)
-              .forEach(action -> IndexParameters.checkDestructive(state, action.indexExpression()));
+              .forEach(action -> IndexParameters.checkDeletion(state, action.indexExpression()));
           return new MetadataRequest.UpdateAliases(context.generateId(), actions);
         });
   }

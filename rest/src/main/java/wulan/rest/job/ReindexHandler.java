@@ -149,7 +149,8 @@ record ReindexHandler(JobService jobs) implements RestHandler {
     }
     return switch (dest.getChoice(
         "version_type", "internal", "external", "external_gt", "external_gte")) {
-      case "internal" -> JobAction.VersionType.INTERNAL;
+      // The high-level Java client sends this value unless its caller chooses another.
+      case "internal" -> JobAction.VersionType.UNSET;
       case "external_gte" -> JobAction.VersionType.EXTERNAL_GTE;
       default -> JobAction.VersionType.EXTERNAL;
     };

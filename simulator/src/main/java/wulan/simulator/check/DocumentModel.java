@@ -58,7 +58,12 @@ final class DocumentModel {
           case WriteItem.ExternalVersion external ->
               externalVersion > previousExternal || (repeated && external.allowEqual());
         };
-    if (missing && (conditionHolds || !versioned)) {
+    if (item.condition() instanceof WriteItem.ExternalVersion external
+        && latest != null
+        && previousExternal < 0
+        && externalVersion < previousVersion + (external.allowEqual() ? 0 : 1)) {
+      return new Refused(400);
+    } else if (missing && (conditionHolds || !versioned)) {
       return new Refused(404);
     } else if (!conditionHolds) {
       return new Refused(409);

@@ -102,7 +102,9 @@ final class LinearizabilityChecker {
         yield operations.size() + 1;
       }
       case WriteResult.Failed(Failure failure)
-          when failure.status() == 409 || failure.status() == 404 ->
+          when failure.status() == 409
+              || failure.status() == 404
+              || failure.reason().contains("without an external version") ->
           findPosition(
               write,
               minPosition,

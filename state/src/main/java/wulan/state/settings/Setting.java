@@ -72,6 +72,12 @@ public record Setting<T>(
             : state.persistentSettings());
   }
 
+  /** Returns whether an operator has given this cluster setting a value. */
+  public boolean isSet(ClusterState state) {
+    return state.transientSettings().values().containsKey(key)
+        || state.persistentSettings().values().containsKey(key);
+  }
+
   /** Returns this setting, but fixed when the index is created. */
   public Setting<T> asStatic() {
     return new Setting<>(key, defaultText, false, parser, duration);
