@@ -8,4 +8,6 @@
 
 **Cost.** A reindex from an outdated index restores an excluded document with any `version_type`.
 
-**Test.** `PartialReindexTest.acceptsTheCopyOfAVersionThatPrecedesTheMarker`.
+That cost has [since been removed](outdated-copy-replaced-a-marker.md).
+
+**Test.** `PartialReindexTest.acceptsAnOlderCopyOfTheIndexOfTheMarker`.

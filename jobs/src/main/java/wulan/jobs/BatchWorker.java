@@ -20,10 +20,12 @@ import wulan.engineapi.store.Operation;
 import wulan.jobs.JobMessages.BatchResult;
 import wulan.jobs.JobMessages.RunBatch;
 import wulan.replication.job.JobBatchResolver;
+import wulan.replication.protocol.ResolvedAliases;
 import wulan.replication.protocol.ScanRequest;
 import wulan.replication.protocol.ScanResponse;
 import wulan.runtime.Callback;
 import wulan.runtime.WulanException;
+import wulan.runtime.memory.MemoryBudget;
 import wulan.state.ClusterState;
 import wulan.state.index.IndexBlock;
 import wulan.state.index.IndexMetadata;
@@ -34,14 +36,18 @@ import wulan.state.job.Job;
  * documents do not pass through a job's owner. Data loop only.
  */
 final class BatchWorker {
-  /** Each batch holds a few megabytes at most. */
   private static final int MAX_BATCH_COUNT = 48;
 
   private final JobContext context;
   private final MatchLists matchLists;
+
+  /** What the batches have read and not yet written. It leaves searches half of their memory. */
+  private final MemoryBudget batchMemory;
+
   private int batchCount;
 
-  BatchWorker(JobContext context, long maxMatchBytes) {
+  BatchWorker(JobContext context, long maxMatchBytes, MemoryBudget responseMemory) {
+    batchMemory = responseMemory.createShare(2);
     this.context = context;
     this.matchLists = new MatchLists(context, maxMatchBytes);
   }
@@ -56,10 +62,12 @@ final class BatchWorker {
           "this node already runs " + MAX_BATCH_COUNT + " batches of jobs");
     }
     batchCount++;
+    MemoryBudget.Reservation reservation = batchMemory.createReservation();
     Callback<BatchResult> done =
         Callback.createCallback(
             result -> {
               batchCount--;
+              reservation.close();
               if (result.complete()) {
                 matchLists.dropList(request);
               }
@@ -67,6 +75,7 @@ final class BatchWorker {
             },
             failure -> {
               batchCount--;
+              reservation.close();
               reply.onFailure(failure);
             });
     context
@@ -77,7 +86,8 @@ final class BatchWorker {
             JobContext.continueWith(
                 done,
                 state ->
-                    new Batch(getDefinition(state, request.jobId()), request, done).readItems()));
+                    new Batch(getDefinition(state, request.jobId()), request, reservation, done)
+                        .readItems()));
   }
 
   private DocumentJob getDefinition(ClusterState state, long jobId) {
@@ -90,6 +100,7 @@ final class BatchWorker {
 
   /** One request, from its read until every shard has executed its writes. */
   private final class Batch {
+    private final JobContext context;
     private final DocumentJob job;
     private final RunBatch request;
     private final Callback<BatchResult> callback;
@@ -97,7 +108,19 @@ final class BatchWorker {
 
     private long lastSeqNo = Long.MAX_VALUE;
 
-    Batch(DocumentJob job, RunBatch request, Callback<BatchResult> callback) {
+    Batch(
+        DocumentJob job,
+        RunBatch request,
+        MemoryBudget.Reservation reservation,
+        Callback<BatchResult> callback) {
+      // With the cap, a batch that runs alone fits whatever the size of its documents.
+      context =
+          BatchWorker.this.context.withScanListener(
+              byteCount ->
+                  reservation.reserveBytes(
+                      Math.min(
+                          byteCount,
+                          Math.max(0, batchMemory.getLimitBytes() - reservation.getHeldBytes()))));
       this.job = job;
       this.request = request;
       this.callback = callback;
@@ -243,12 +266,16 @@ final class BatchWorker {
 
     private void writeItems(ItemBatch batch, @Nullable WriteFilter filter) {
       Script script = job.parameters().action().script();
+      IndexMetadata index =
+          context.requireIndex(requireNonNullElse(job.destination(), stream.shardId().index()));
+      ResolvedAliases aliases =
+          new JobScope(job, context.searches()::parseAliasFilter)
+              .resolveAliases(context.clusterView().getState(), index);
       context
           .documents()
           .writeJobBatch(
               new JobWrite(
-                  context.requireIndex(
-                      requireNonNullElse(job.destination(), stream.shardId().index())),
+                  index,
                   request.jobId(),
                   request.streamIndex(),
                   request.after(),
@@ -260,7 +287,8 @@ final class BatchWorker {
                   script == null
                       ? null
                       : new JobScript(
-                          script, context.requireIndex(stream.shardId().index()).name())),
+                          script, context.requireIndex(stream.shardId().index()).name()),
+                  aliases),
               JobContext.CALL_TIMEOUT_NANOS * 2 / 3,
               job.parameters().timeoutNanos(),
               callback.onResult(

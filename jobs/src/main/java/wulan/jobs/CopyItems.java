@@ -98,7 +98,9 @@ record CopyItems(JobAction action, CopyRules rules, IndexMetadata destination) {
       }
     } else if (!operation.isDelete() && operation.externalVersion() >= 0) {
       item.marker =
-          VersionMarker.selectNewer(item.marker, VersionMarker.ofStamp(stored.getStamp()));
+          VersionMarker.selectNewer(
+              item.marker,
+              VersionMarker.ofExcluded(stored.getStamp(), record.stream().shardId().index()));
     } else if (operation.isDelete() && !stored.isPlaceholder()) {
       VersionStamp stamp =
           rules.deletes() == CopyRules.Deletes.APPLY ? getCopiedStamp(stored) : stored.getStamp();

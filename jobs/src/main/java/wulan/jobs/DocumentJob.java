@@ -78,6 +78,15 @@ public record DocumentJob(
         : Query.Bool.createFiltered(parameters.query(), filter);
   }
 
+  /**
+   * Returns whether each shard's matches depend on its other documents, so that they must all come
+   * from one search. A later one would select other documents, even only because of the job's
+   * writes.
+   */
+  boolean selectsOnce(IndexUuid index) {
+    return !WriteFilter.isDecidable(getQuery(index));
+  }
+
   /** Returns the query for a primary to evaluate, or null if a document alone cannot decide it. */
   @Nullable WriteFilter findFilter(IndexUuid index, long currentMillis) {
     Query query = getQuery(index);

@@ -83,8 +83,16 @@ final class HitScroller {
   /**
    * Passes on the first {@code maxCount} hits that the selector accepts. Fails unless every shard
    * answers. An empty {@code sort} is the order of the index.
+   *
+   * @param aliasFilter replaces the filters of the aliases in {@code scope}, unless it is null
    */
-  void scrollHits(SearchScope scope, Query query, List<SortKey> sort, int pageSize, long maxCount) {
+  void scrollHits(
+      SearchScope scope,
+      @Nullable Query aliasFilter,
+      Query query,
+      List<SortKey> sort,
+      int pageSize,
+      long maxCount) {
     remainingCount = maxCount;
     HitsRequest hits =
         new HitsRequest(
@@ -100,7 +108,9 @@ final class HitScroller {
             SearchRequest.DEFAULT_TIMEOUT_NANOS,
             false,
             false),
+        aliasFilter,
         keepAliveNanos,
+        () -> false,
         callback.onResult(
             page -> {
               scrollId = page.contextId() == null ? null : ContextId.parseId(page.contextId());

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import wulan.coordinator.document.DocumentCoordinator;
 import wulan.coordinator.search.SearchCoordinator;
 import wulan.runtime.Callback;
@@ -20,7 +21,11 @@ import wulan.state.index.IndexResolver;
 import wulan.state.index.IndexState;
 import wulan.state.job.Job;
 
-/** What the parts of the job service share. Data loop only. */
+/**
+ * What the parts of the job service share. Data loop only.
+ *
+ * @param scanListener gets the size of each scan's response, and throws a 429 to drop it
+ */
 record JobContext(
     NodeId localNodeId,
     Scheduler scheduler,
@@ -29,7 +34,8 @@ record JobContext(
     MasterClient masterClient,
     DocumentCoordinator documents,
     SearchCoordinator searches,
-    Map<Long, DocumentJob> definitions) {
+    Map<Long, DocumentJob> definitions,
+    LongConsumer scanListener) {
   /** The timeout of one call to a primary or the master. A job repeats a call that times out. */
   static final long CALL_TIMEOUT_NANOS = Nanos.ofSeconds(30);
 
@@ -43,6 +49,19 @@ record JobContext(
             callback.onFailure(failure);
           }
         });
+  }
+
+  JobContext withScanListener(LongConsumer listener) {
+    return new JobContext(
+        localNodeId,
+        scheduler,
+        executor,
+        clusterView,
+        masterClient,
+        documents,
+        searches,
+        definitions,
+        listener);
   }
 
   /** Returns the definition of a running job, which this node decodes once. */

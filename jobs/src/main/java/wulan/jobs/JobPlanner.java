@@ -19,6 +19,7 @@ import wulan.api.search.HitContent;
 import wulan.api.search.HitsRequest;
 import wulan.api.search.SearchBody;
 import wulan.api.write.CopyRules;
+import wulan.api.write.WriteFilter;
 import wulan.coordinator.search.SearchRequest;
 import wulan.coordinator.search.SearchedShard;
 import wulan.coordinator.search.routing.Preference;
@@ -216,6 +217,7 @@ final class JobPlanner {
             continueWith(_ -> planDestination()))
         .scrollHits(
             parameters.scope(),
+            null,
             parameters.query(),
             parameters.sort(),
             (int) Math.min(parameters.batchSize(), parameters.maxDocumentCount()),
@@ -430,7 +432,10 @@ final class JobPlanner {
   private int computePartCount() {
     if (sources.isEmpty()
         || parameters.selectsBySort()
-        || parameters.action() instanceof JobAction.Mirror) {
+        || parameters.action() instanceof JobAction.Mirror
+        // Each stream has a search of its own; see DocumentJob.selectsOnce.
+        || !WriteFilter.isDecidable(parameters.query())
+        || !aliasFilters.values().stream().allMatch(WriteFilter::isDecidable)) {
       return 1;
     }
     long automaticCount =

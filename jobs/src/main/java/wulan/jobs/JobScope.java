@@ -9,22 +9,60 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import wulan.api.query.Query;
 import wulan.coordinator.search.SearchScope;
+import wulan.replication.protocol.ResolvedAliases;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
+import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 import wulan.state.index.DocumentRouting;
+import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexOptions;
 import wulan.state.index.IndexResolver;
 import wulan.state.index.IndexResolver.SearchTarget;
 import wulan.state.index.IndexState;
 
-/** Compares what the names of a write by query select now with what they did in its plan. */
+/** Compares what the names that a job writes to select now with what they did in its plan. */
 record JobScope(DocumentJob job, Function<JsonNode, Query> filterParser) {
   /** Throws a 409 unless the names still select each document that the job can write. */
   void checkScope(ClusterState state) {
+    if (job.destination() == null) {
+      checkSources(state);
+      return;
+    }
+    IndexState destination = state.getIndex(job.destination());
+    if (destination != null
+        && job.parameters().action() instanceof JobAction.Copy copy
+        && !IndexResolver.isWriteTarget(state, copy.destination(), destination)) {
+      throw new WulanException(
+          409,
+          "illegal_state_exception",
+          "alias [%s] was removed from [%s], or has another write index, while the job wrote to it; start the job again"
+              .formatted(copy.destination(), destination.metadata().name()));
+    }
+  }
+
+  /**
+   * Checks the scope in {@code state}, and returns the aliases of {@code index} that the job writes
+   * through, or null if it has none. The primary executes no write after one of them has changed.
+   */
+  @Nullable ResolvedAliases resolveAliases(ClusterState state, IndexMetadata index) {
+    checkScope(state);
+    List<String> names = index.aliases().keySet().stream().filter(this::writesThrough).toList();
+    return names.isEmpty() ? null : new ResolvedAliases(state.version(), names);
+  }
+
+  private boolean writesThrough(String alias) {
+    return job.destination() == null
+        ? Wildcards.matchesExpression(job.parameters().scope().indices(), alias)
+        : job.parameters().action() instanceof JobAction.Copy copy
+            && copy.destination().equals(alias);
+  }
+
+  private void checkSources(ClusterState state) {
     SearchScope scope = job.parameters().scope();
     Map<IndexUuid, SearchTarget> targets = new HashMap<>();
     IndexResolver.resolveAliasRestrictions(

@@ -79,8 +79,9 @@ public final class JobService {
             masterClient,
             documents,
             searches,
-            new HashMap<>());
-    worker = new BatchWorker(context, maxMatchBytes);
+            new HashMap<>(),
+            _ -> {});
+    worker = new BatchWorker(context, maxMatchBytes, runtime.getMemory().responses);
     starter = new JobStarter(context, waiters);
     MessageTypes.registerTypes(JobSummary.class);
     MessageTypes.registerTypes(DocumentJob.class);

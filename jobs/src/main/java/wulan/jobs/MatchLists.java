@@ -32,10 +32,12 @@ import wulan.state.ClusterState;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexOptions;
 import wulan.state.index.IndexResolver;
+import wulan.state.index.IndexState;
 
 /**
  * The matches that this node has listed for the streams that it serves, in the order of their IDs.
- * It is only a cache: a list that is lost is searched again. Data loop only.
+ * A list that is lost is searched again, unless its job {@linkplain DocumentJob#selectsOnce selects
+ * once} and has written to it: that job ends with a 409. Data loop only.
  */
 final class MatchLists {
   /** A stream whose matches exceed this part of the limit is searched again for the next ones. */
@@ -45,6 +47,8 @@ final class MatchLists {
 
   private static final int MAX_SEARCH_COUNT = 4;
   private static final long IDLE_NANOS = Nanos.ofSeconds(30);
+  private static final String LOST_LIST_PROBLEM =
+      "it has lost them after its first write, because the primary has moved or restarted; check what is left to do, and start another job";
   private static final Comparator<Match> ID_ORDER = Comparator.comparing(Match::id);
 
   /**
@@ -60,6 +64,10 @@ final class MatchLists {
   /** All matches above {@code afterId}, up to {@code maxId}. */
   private static final class MatchList {
     final String afterId;
+
+    /** Whether no other search can replace the list, so that it is never shortened or evicted. */
+    final boolean irreplaceable;
+
     final List<Callback<Unit>> waiters = new ArrayList<>();
     List<Match> matches = new ArrayList<>();
 
@@ -73,8 +81,9 @@ final class MatchLists {
     boolean loaded;
     long usedNanos;
 
-    MatchList(String afterId) {
+    MatchList(String afterId, boolean irreplaceable) {
       this.afterId = afterId;
+      this.irreplaceable = irreplaceable;
     }
 
     boolean coversNext(String id) {
@@ -98,9 +107,19 @@ final class MatchLists {
     lists.keySet().removeIf(key -> !state.jobs().running().containsKey(key.jobId()));
   }
 
-  /** Frees the list of a stream that has written its last match. */
+  /**
+   * Frees the list of a stream that has written its last match. An irreplaceable one stays as an
+   * empty list, which tells a repeated request or the job's next owner that the stream is complete.
+   */
   void dropList(JobMessages.RunBatch request) {
-    lists.remove(new Key(request.jobId(), request.streamIndex()));
+    Key key = new Key(request.jobId(), request.streamIndex());
+    MatchList list = lists.get(key);
+    if (list != null && list.irreplaceable && list.loaded) {
+      list.matches = List.of();
+      list.byteCount = 0;
+    } else {
+      lists.remove(key);
+    }
   }
 
   void readPage(DocumentJob job, JobMessages.RunBatch request, Callback<Page> callback) {
@@ -126,8 +145,17 @@ final class MatchLists {
     } else if (!context.clusterView().getState().jobs().running().containsKey(request.jobId())) {
       throw WulanException.createRejection("job [" + request.jobId() + "] has ended");
     } else {
+      DocumentJob.JobStream stream = job.streams().get(request.streamIndex());
+      boolean selectsOnce = job.selectsOnce(stream.shardId().index());
+      if (selectsOnce && !request.after().equals(JobPosition.START)) {
+        throw createSelectionFailure(stream, LOST_LIST_PROBLEM);
+      } else if (selectsOnce && job.destination() == null && stream.part().sliceCount() > 1) {
+        throw createSelectionFailure(
+            stream,
+            "a node of an earlier release has divided that shard into slices; start the job again through an upgraded node");
+      }
       lists.remove(key);
-      MatchList newList = new MatchList(afterId);
+      MatchList newList = new MatchList(afterId, selectsOnce);
       newList.waiters.add(readAgain);
       lists.put(key, newList);
       queuedSearches.add(() -> loadList(job, key, newList, createCompletion(key, newList)));
@@ -135,10 +163,25 @@ final class MatchLists {
     }
   }
 
+  private WulanException createSelectionFailure(DocumentJob.JobStream stream, String problem) {
+    IndexState index = context.clusterView().getState().getIndex(stream.shardId().index());
+    return new WulanException(
+        409,
+        "illegal_state_exception",
+        "the matches of the job's [query] depend on other documents, so it selects them once in shard [%s][%d], but %s"
+            .formatted(
+                index == null ? stream.shardId().index() : index.metadata().name(),
+                stream.shardId().number(),
+                problem));
+  }
+
   private void checkCapacity() {
     if (countBytes() >= maxBytes) {
       long nowNanos = context.scheduler().getNanos();
-      lists.values().removeIf(list -> list.loaded && nowNanos - list.usedNanos > IDLE_NANOS);
+      lists
+          .values()
+          .removeIf(
+              list -> list.loaded && !list.irreplaceable && nowNanos - list.usedNanos > IDLE_NANOS);
     }
     if (countBytes() >= maxBytes) {
       throw WulanException.createRejection(
@@ -196,10 +239,11 @@ final class MatchLists {
    * can still be running. So its list starts at the shard's cursor, and is valid only if that
    * cursor has not moved during the search. The first matches by a sort that are still to be
    * written are then the first ones above the cursor, whether or not the written ones still match.
+   * An irreplaceable list is valid only if the job had written nothing to the shard by then.
    */
   private void loadList(DocumentJob job, Key key, MatchList list, Callback<Unit> callback) {
     DocumentJob.JobStream stream = job.streams().get(key.streamIndex());
-    if (job.destination() != null || !job.parameters().isLimited()) {
+    if (job.destination() != null || !(list.irreplaceable || job.parameters().isLimited())) {
       searchMatches(job, stream, list, callback);
       return;
     }
@@ -222,6 +266,10 @@ final class MatchLists {
         callback.onResult(
             cursor -> {
               list.cursor = cursor.orElse(null);
+              if (list.irreplaceable && !getPosition(list.cursor).equals(JobPosition.START)) {
+                callback.onFailure(createSelectionFailure(stream, LOST_LIST_PROBLEM));
+                return;
+              }
               searchMatches(
                   job,
                   stream,
@@ -252,7 +300,7 @@ final class MatchLists {
   private void searchMatches(
       DocumentJob job, DocumentJob.JobStream stream, MatchList list, Callback<Unit> callback) {
     ShardId shardId = stream.shardId();
-    Query query = job.getQuery(shardId.index());
+    Query query = job.parameters().query();
     String writtenId = getPosition(list.cursor).id();
     long quota = stream.quota() - (list.cursor == null ? 0 : list.cursor.counts().countProcessed());
     if (quota <= 0) {
@@ -264,7 +312,7 @@ final class MatchLists {
             context.searches(),
             job.parameters().keepAliveNanos(),
             hit -> requireNonNull(hit.content()).id().compareTo(writtenId) > 0,
-            (hits, next) -> addHits(list, hits, next),
+            (hits, next) -> addHits(stream, list, hits, next),
             callback.onResult(_ -> sortMatches(list, callback)));
     context
         .clusterView()
@@ -284,6 +332,7 @@ final class MatchLists {
                               List.of(shardId.number()),
                               job.preference().rule(),
                               job.preference().arguments())),
+                      job.aliasFilters().get(shardId.index()),
                       stream.part().sliceCount() == 1
                           ? query
                           : Query.Bool.createFiltered(query, stream.part()),
@@ -293,7 +342,8 @@ final class MatchLists {
                 }));
   }
 
-  private void addHits(MatchList list, List<Hit> hits, Callback<Unit> callback) {
+  private void addHits(
+      DocumentJob.JobStream stream, MatchList list, List<Hit> hits, Callback<Unit> callback) {
     for (Hit hit : hits) {
       HitContent content = requireNonNull(hit.content());
       if (content.id().compareTo(list.afterId) > 0
@@ -303,19 +353,34 @@ final class MatchLists {
         list.byteCount += estimateBytes(list.matches.getLast());
       }
     }
-    if (list.byteCount > maxBytes / LIST_SIZE_DIVISOR * 3 / 2) {
+    if (list.byteCount <= maxBytes / LIST_SIZE_DIVISOR * 3 / 2) {
+      callback.onSuccess(Unit.INSTANCE);
+    } else if (!list.irreplaceable) {
       sortMatches(list, callback);
+    } else if (list.byteCount >= maxBytes) {
+      callback.onFailure(
+          createSelectionFailure(
+              stream,
+              "they exceed the %d bytes that a node holds; narrow the query, or run one job for each [slice]"
+                  .formatted(maxBytes)));
     } else {
+      try {
+        checkCapacity();
+      } catch (WulanException rejection) {
+        callback.onFailure(rejection);
+        return;
+      }
       callback.onSuccess(Unit.INSTANCE);
     }
   }
 
   private void sortMatches(MatchList list, Callback<Unit> callback) {
     List<Match> unsorted = list.matches;
+    long maxListBytes = list.irreplaceable ? Long.MAX_VALUE : maxBytes / LIST_SIZE_DIVISOR;
     context
         .executor()
         .submitTask(
-            () -> selectFirstMatches(unsorted),
+            () -> selectFirstMatches(unsorted, maxListBytes),
             callback.onResult(
                 sorted -> {
                   list.maxId = sorted.size() < unsorted.size() ? sorted.getLast().id() : list.maxId;
@@ -325,10 +390,10 @@ final class MatchLists {
                 }));
   }
 
-  private List<Match> selectFirstMatches(List<Match> unsorted) {
+  private static List<Match> selectFirstMatches(List<Match> unsorted, long maxListBytes) {
     List<Match> selected = new ArrayList<>();
     Iterator<Match> matches = unsorted.stream().sorted(ID_ORDER).iterator();
-    for (long byteCount = 0; matches.hasNext() && byteCount <= maxBytes / LIST_SIZE_DIVISOR; ) {
+    for (long byteCount = 0; matches.hasNext() && byteCount <= maxListBytes; ) {
       selected.add(matches.next());
       byteCount += estimateBytes(selected.getLast());
     }

@@ -97,7 +97,16 @@ final class ShardCalls<R> {
             JobContext.CALL_TIMEOUT_NANOS,
             (version, timeoutNanos) ->
                 new ScanRequest(version, timeoutNanos, shardId, selection, maxCount),
-            callback);
+            callback.onResult(
+                response -> {
+                  try {
+                    context.scanListener().accept(response.estimateBytes());
+                  } catch (WulanException rejection) {
+                    callback.onFailure(rejection);
+                    return;
+                  }
+                  callback.onSuccess(response);
+                }));
   }
 
   /** A document, whose source is not meaningful, or a tombstone. */

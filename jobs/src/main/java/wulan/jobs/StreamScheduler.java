@@ -23,7 +23,6 @@ import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 import wulan.state.index.IndexMetadata;
-import wulan.state.index.IndexResolver;
 import wulan.state.index.IndexState;
 import wulan.state.job.IndexSwap;
 import wulan.state.job.Job;
@@ -139,19 +138,7 @@ final class StreamScheduler {
     if (state.version() == checkedStateVersion) {
       return;
     }
-    IndexState destination = job.destination() == null ? null : state.getIndex(job.destination());
-    if (destination != null
-        && job.parameters().action() instanceof JobAction.Copy copy
-        && !IndexResolver.isWriteTarget(state, copy.destination(), destination)) {
-      throw new WulanException(
-          409,
-          "illegal_state_exception",
-          "alias [%s] was removed from [%s], or has another write index, while the job wrote to it; start the job again"
-              .formatted(copy.destination(), destination.metadata().name()));
-    }
-    if (job.destination() == null) {
-      new JobScope(job, context.searches()::parseAliasFilter).checkScope(state);
-    }
+    new JobScope(job, context.searches()::parseAliasFilter).checkScope(state);
     historySums.forEach(
         (uuid, sum) -> {
           IndexState index = state.getIndex(uuid);

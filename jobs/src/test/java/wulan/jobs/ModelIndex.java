@@ -21,6 +21,7 @@ import wulan.replication.version.ReplacedRecord;
 import wulan.replication.version.VersionPolicy;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
+import wulan.runtime.codec.FormatVersions;
 import wulan.state.index.DocumentRouting;
 import wulan.state.index.IndexMetadata;
 import wulan.state.mapping.Mapping;
@@ -110,7 +111,8 @@ record ModelIndex(
     for (JobWrite.Item item :
         new CopyItems(reindex.action, reindex.rules, metadata)
             .createItems(List.of(new SourceRecord(stream, record)), -1, CopyItems.Findings.NONE)) {
-      if (ReindexConflictPolicy.mergeItem(batch, item.write(), findReplaced(item.shardNumber()))
+      if (ReindexConflictPolicy.mergeItem(
+              batch, item.write(), findReplaced(item.shardNumber()), FormatVersions.getLatest())
           instanceof CopyDecision.Write write) {
         merged =
             merged.storeRecord(

@@ -94,20 +94,37 @@ class PartialReindexTest {
     sendEvent(200, "edited", "sold", "external", 5);
   }
 
-  /** Two concurrent slices cause this order if the document changes between their reads. */
   @ParameterizedTest
   @ValueSource(strings = {"", ",'version_type':'external'", ",'version_type':'external_gte'"})
-  void acceptsTheCopyOfAVersionThatPrecedesTheMarker(String options) {
-    String index = "sliced" + options.replaceAll("\\W", "");
-    sendEvent(201, index + "-earlier", "sold", "external", 4);
+  void refusesAnOlderCopyOfAnotherIndex(String options) {
+    String index = "outdated" + options.replaceAll("\\W", "");
+    sendEvent(201, index + "-earlier", "sold", "external", 3);
     copyMatches("active", index, options);
 
+    copyIndex(409, index + "-earlier", index, options);
+
+    cluster.sendExpecting(404, "GET", "/" + index + "/_doc/sold", null);
+    sendEvent(409, index, "sold", "external", 4);
+  }
+
+  /**
+   * Two concurrent slices cause this order if the document changes between their reads. Here the
+   * source has the lower version under another routing.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"", ",'version_type':'external'", ",'version_type':'external_gte'"})
+  void acceptsAnOlderCopyOfTheIndexOfTheMarker(String options) {
+    String index = "sliced" + options.replaceAll("\\W", "");
+    String source = index + "-source";
+    cluster.sendExpecting(200, "PUT", "/" + source, "{'settings':{'number_of_shards':2}}");
+    String path = "/" + source + "/_doc/sold?version_type=external&version=%d&routing=%s";
+    cluster.sendExpecting(201, "PUT", path.formatted(5, LiveReindexTest.findRouting(0)), "{}");
+    cluster.sendExpecting(200, "PUT", "/" + index, "{'settings':{'number_of_shards':1}}");
+    copyMatches(source, "active", index, options);
     cluster.sendExpecting(
-        200,
-        "POST",
-        "/_reindex",
-        "{'source':{'index':'%1$s-earlier'},'dest':{'index':'%1$s'%2$s}}"
-            .formatted(index, options));
+        201, "PUT", path.formatted(4, LiveReindexTest.findRouting(1)), "{'status':'active'}");
+
+    copyMatches(source, "active", index, options);
 
     cluster.sendExpecting(200, "GET", "/" + index + "/_doc/sold", null);
   }
@@ -213,7 +230,7 @@ class PartialReindexTest {
       cluster.sendOk("PUT", "/merged/_doc/sold", "{}");
     }
     cluster.sendExpecting(200, "DELETE", "/merged/_doc/sold", null);
-    sendEvent(201, "second", "sold", "external", 3);
+    sendEvent(201, "second", "sold", "external", 5);
     copyMatches("active", "merged", "");
 
     copyIndex(200, "second", "merged");
@@ -237,6 +254,8 @@ class PartialReindexTest {
     sendEvent(201, prefix + "-documents", "sold", "external", 1);
     copyIndex(409, prefix + "-documents", prefix);
     sendEvent(200, prefix + "-documents", "sold", "external", 3);
+    copyIndex(409, prefix + "-documents", prefix);
+    sendEvent(200, prefix + "-documents", "sold", "external", 5);
     copyIndex(200, prefix + "-documents", prefix);
   }
 
@@ -246,11 +265,17 @@ class PartialReindexTest {
   }
 
   private static void copyIndex(int expectedStatus, String source, String destination) {
+    copyIndex(expectedStatus, source, destination, "");
+  }
+
+  private static void copyIndex(
+      int expectedStatus, String source, String destination, String options) {
     cluster.sendExpecting(
         expectedStatus,
         "POST",
         "/_reindex",
-        "{'source':{'index':'%s'},'dest':{'index':'%s'}}".formatted(source, destination));
+        "{'source':{'index':'%s'},'dest':{'index':'%s'%s}}"
+            .formatted(source, destination, options));
   }
 
   private static JsonNode copyMatches(String status, String destination, String options) {

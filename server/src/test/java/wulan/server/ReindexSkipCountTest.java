@@ -194,4 +194,17 @@ class ReindexSkipCountTest {
     cluster.sendExpecting(
         200, "PUT", "/" + name, "{'settings':{'number_of_shards':" + shardCount + "}}");
   }
+
+  @Test
+  void countsADeleteOfItsScriptThatFindsNoDocument() {
+    cluster.sendExpecting(201, "PUT", "/withdrawn/_doc/1", "{}");
+    String body =
+        """
+        {"source":{"index":"withdrawn"},"dest":{"index":"withdrawn-copy"},"script":"ctx.op = 'delete'"}""";
+
+    JsonNode response = cluster.sendOk("POST", "/_reindex", body);
+
+    assertThat(response.path("deleted").asInt()).isOne();
+    assertThat(response.path("total").asInt()).isOne();
+  }
 }

@@ -25,7 +25,10 @@ import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
+import wulan.runtime.ShardId;
+import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
+import wulan.runtime.network.NodeAddress;
 import wulan.runtime.network.Rpc;
 import wulan.simulation.SimulatedMachine;
 import wulan.simulation.Simulation;
@@ -177,6 +180,54 @@ class AliasChangeScenarioTest {
   }
 
   @Test
+  void cutOffPrimaryExecutesNoWriteThatArrivesAfterAnAcknowledgedMove() {
+    NodeAddress primary = getPrimary("old").getProcess().getIdentity().address();
+    sendDelayedWrites(Nanos.ofSeconds(20), createWrite("listings", 1));
+    Cancellable partition =
+        simulation
+            .getNetwork()
+            .addFilter(
+                (source, destination, message) ->
+                    !(source.equals(primary) || destination.equals(primary))
+                        || MessageKinds.carriesWriteItems(message));
+    moveAlias();
+    simulation.runUntil(() -> acknowledged, Nanos.ofSeconds(19));
+    simulation.runFor(Nanos.ofSeconds(21));
+
+    partition.cancelTask();
+    checked.waitUntilGreen(_ -> true);
+    checked.waitUntilAnswered();
+
+    assertThat(readFlag("old")).isNull();
+    assertThat(readFlag("new")).isEqualTo(1);
+  }
+
+  @Test
+  void refreshWaitsForTheUncommittedWritesOfItsPrimary() {
+    SimulatedMachine primary = getPrimary("old").getMachine();
+    primary.setDiskStalled(true);
+    sendWrites(createWrite("listings", 1));
+    simulation.runFor(Nanos.ofMillis(50));
+    ShardId shardId = new ShardId(getClient().getState().getIndex("old").metadata().uuid(), 0);
+    List<Unit> refreshes = new ArrayList<>();
+    checked.history.<Unit>sendRequest(
+        getClient(),
+        "refresh",
+        callback ->
+            getClient()
+                .services()
+                .getDocumentCoordinator()
+                .refreshShardsById(List.of(shardId), callback),
+        Callback.createCallback(refreshes::add, AliasChangeScenarioTest::throwFailure));
+    simulation.runFor(Nanos.ofMillis(500));
+    assertThat(refreshes).isEmpty();
+
+    primary.setDiskStalled(false);
+    checked.waitUntilAnswered();
+    assertThat(refreshes).hasSize(1);
+  }
+
+  @Test
   void moveFromAnIndexWithoutAnActivePrimaryIsAcknowledged() {
     SimulatedNode primary = getPrimary("old");
     checked.supervisor.holdNode(primary);
@@ -194,8 +245,12 @@ class AliasChangeScenarioTest {
     checked.waitUntilAnswered();
   }
 
-  /** Delays the first attempt on the index {@code old} by one second. */
   private void sendDelayedWrites(DocumentWrite... writes) {
+    sendDelayedWrites(Nanos.ofSeconds(1), writes);
+  }
+
+  /** Delays the first attempt on the index {@code old}. */
+  private void sendDelayedWrites(long delayNanos, DocumentWrite... writes) {
     IndexUuid uuid = getClient().getState().getIndex("old").metadata().uuid();
     Cancellable delay =
         simulation
@@ -209,7 +264,7 @@ class AliasChangeScenarioTest {
                                 .shardId()
                                 .index()
                                 .equals(uuid)
-                        ? Nanos.ofSeconds(1)
+                        ? delayNanos
                         : 0);
     sendWrites(writes);
     simulation.runFor(Nanos.ofMillis(20));

@@ -9,8 +9,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import wulan.api.document.DocumentWrite;
 import wulan.api.document.RequestAuthorization;
 import wulan.api.document.SourceFilter;
+import wulan.api.document.WriteOptions;
+import wulan.api.document.WriteOutcome;
 import wulan.api.job.JobCounts;
 import wulan.api.job.JobPosition;
 import wulan.api.search.SortKey;
@@ -22,12 +25,15 @@ import wulan.jobs.JobService;
 import wulan.jobs.JobSummary;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
+import wulan.runtime.Json;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
 import wulan.runtime.WulanException;
+import wulan.runtime.memory.MemoryBudget;
 import wulan.runtime.network.Lane;
 import wulan.simulator.cluster.NodeProcess;
 import wulan.simulator.cluster.SimulatedNode;
+import wulan.simulator.fault.MessageKinds;
 import wulan.state.ClusterState;
 import wulan.state.MasterClient;
 import wulan.state.MasterRequest;
@@ -141,6 +147,73 @@ class JobScenarioTest extends JobScenarioFixture {
   }
 
   @Test
+  void batchThatIsDelayedPastAChangeOfItsAliasWritesNothing() {
+    Alias target = new Alias("target", null, null, null, null, null);
+    submitRequest(
+        new MetadataRequest.UpdateAliases(1, List.of(new AliasAction.Add(List.of("new"), target))));
+    delayWrites();
+    Job job =
+        startJob(
+            createCopy("target"), List.of(), IDS.size(), Long.MAX_VALUE, Double.POSITIVE_INFINITY);
+    simulation.runFor(Nanos.ofMillis(500));
+
+    submitRequest(
+        new MetadataRequest.UpdateAliases(
+            2, List.of(new AliasAction.Remove(List.of("new"), List.of("target"), null))));
+    List<String> copiedIds = listCopiedIds();
+
+    assertThat(waitForOutcome(job).abortCause().status()).isEqualTo(409);
+    assertThat(listCopiedIds()).isEqualTo(copiedIds).hasSizeLessThan(IDS.size());
+  }
+
+  @Test
+  void batchCountsItsDocumentsUntilTheyAreWritten() {
+    int valueBytes = 100_000;
+    byte[] source = Json.toBytes(Json.createObject().put("photo", "x".repeat(valueBytes)));
+    List<DocumentWrite> writes =
+        IDS.stream()
+            .map(
+                id ->
+                    new DocumentWrite(
+                        "old",
+                        id,
+                        null,
+                        new WriteItem.Index(source),
+                        WriteItem.Condition.NONE,
+                        false))
+            .toList();
+    this.<List<WriteOutcome>>awaitResult(
+        getClient(),
+        done ->
+            getClient()
+                .services()
+                .getDocumentCoordinator()
+                .writeDocuments(writes, WriteOptions.DEFAULT, done));
+    MemoryBudget memory = getPrimary().getProcess().services().getRuntime().getMemory().responses;
+    Cancellable delay = delayWrites();
+
+    Job job = startJob(createCopy("new"), Double.POSITIVE_INFINITY);
+
+    simulation.runFor(Nanos.ofSeconds(1));
+    assertThat(memory.getUsedBytes()).isGreaterThan(valueBytes);
+    delay.cancelTask();
+    assertThat(waitForOutcome(job).abortCause()).isNull();
+    assertThat(listCopiedIds()).isEqualTo(IDS);
+    assertThat(memory.getUsedBytes()).isZero();
+  }
+
+  private Cancellable delayWrites() {
+    return simulation
+        .getNetwork()
+        .addDelayRule(
+            (_, _, message) -> MessageKinds.carriesWriteItems(message) ? Nanos.ofSeconds(2) : 0);
+  }
+
+  private List<String> listCopiedIds() {
+    return IDS.stream().filter(id -> readDocument(getClient(), "new", id) != null).toList();
+  }
+
+  @Test
   void delayedBatchOverwritesNeitherALaterBatchNorAClient() {
     Job job = startPausedJob(SWAP);
     IndexMetadata destination = getState().getIndex("new").metadata();
@@ -161,6 +234,7 @@ class JobScenarioTest extends JobScenarioFixture {
                     DocumentRouting.computeShardNumber(destination, "a"), 0, outdated)),
             null,
             1,
+            null,
             null,
             null,
             null);
@@ -268,6 +342,7 @@ class JobScenarioTest extends JobScenarioFixture {
             items,
             null,
             1,
+            null,
             null,
             null,
             null);

@@ -19,6 +19,9 @@ import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
 import wulan.simulator.cluster.NodeProcess;
 import wulan.simulator.cluster.SimulatedNode;
+import wulan.state.ClusterState;
+import wulan.state.admin.MetadataRequest;
+import wulan.state.index.IndexBlock;
 import wulan.state.index.IndexState;
 import wulan.state.job.IndexSwap;
 import wulan.state.job.IndexSwap.Phase;
@@ -207,5 +210,21 @@ class SwapScenarioTest extends JobScenarioFixture {
     assertThat(waitForOutcome(job).swapped()).isTrue();
 
     assertThat(simulation.getNanos() - startNanos).isLessThan(Nanos.ofSeconds(IDS.size() + 7));
+  }
+
+  @Test
+  void refusesABlockThatResolvedTheAliasBeforeTheSwap() {
+    ClusterState resolved = getState();
+    waitForOutcome(startJob(SWAP, Double.POSITIVE_INFINITY));
+    MetadataRequest block =
+        new MetadataRequest.UpdateIndexSettings(
+            7,
+            List.of(resolved.getAliasedIndices("listings").getFirst().metadata().uuid()),
+            Settings.EMPTY.withSetting(IndexBlock.WRITE.getKey(), true),
+            false,
+            resolved.version());
+
+    assertThatThrownBy(() -> submitRequest(block))
+        .hasMessageContaining("a live reindex replaced [old]");
   }
 }

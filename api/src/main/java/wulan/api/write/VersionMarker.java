@@ -1,7 +1,9 @@
 package wulan.api.write;
 
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
+import wulan.runtime.codec.Since;
 
 /**
  * A version that a reindex has seen in its source, but has not applied: that of an excluded
@@ -12,8 +14,15 @@ import wulan.runtime.ShardId;
  *     delete, or a write without a version had followed it
  * @param origin null, unless a job of format version 3 has copied the marker's record. A marker
  *     that exists only for this component has the external version of its record
+ * @param excludedFrom the index in which a reindex has excluded a document with this version, or
+ *     null. Such a marker also refuses the older documents of every other index. It accepts those
+ *     of that index, which a concurrent job can have read just before the version
  */
-public record VersionMarker(long externalVersion, boolean superseded, @Nullable Origin origin) {
+public record VersionMarker(
+    long externalVersion,
+    boolean superseded,
+    @Nullable Origin origin,
+    @Since(value = 5, droppable = true) @Nullable IndexUuid excludedFrom) {
   /**
    * The shard from which a reindex has copied a record, and the record's {@code _version} there.
    */
@@ -21,6 +30,17 @@ public record VersionMarker(long externalVersion, boolean superseded, @Nullable 
 
   public VersionMarker(long externalVersion, boolean superseded) {
     this(externalVersion, superseded, null);
+  }
+
+  public VersionMarker(long externalVersion, boolean superseded, @Nullable Origin origin) {
+    this(externalVersion, superseded, origin, null);
+  }
+
+  /**
+   * Returns the marker of a document of {@code index} with {@code stamp} that a job does not copy.
+   */
+  public static VersionMarker ofExcluded(VersionStamp stamp, @Nullable IndexUuid index) {
+    return new VersionMarker(stamp.externalVersion(), stamp.editCount() > 0, null, index);
   }
 
   /** Returns the marker that refuses the events which a live record with {@code stamp} refuses. */

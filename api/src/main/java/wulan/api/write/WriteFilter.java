@@ -16,11 +16,27 @@ public record WriteFilter(Query query, long nowMillis) {
   /**
    * Returns whether a document alone decides if it matches {@code query}. That is not so if the
    * matches depend on the other documents of the index: through scores, through selected terms, or
-   * through an expansion that keeps only some of the index's terms.
+   * through an expansion that keeps only some of the index's terms. A type is decidable only if it
+   * is listed here.
    */
   public static boolean isDecidable(Query query) {
     return switch (query) {
-      case Query.MoreLikeThis _, Query.Knn _ -> false;
+      case Query.MatchAll _,
+          Query.MatchNone _,
+          Query.Slice _,
+          Query.Term _,
+          Query.Terms _,
+          Query.Range _,
+          Query.Exists _,
+          Query.Ids _,
+          Query.GeoDistance _,
+          Query.GeoPolygon _,
+          Query.GeoBoundingBox _,
+          Query.DistanceFeature _,
+          Query.RankFeature _,
+          Query.ScriptFilter _,
+          Query.Percolate _ ->
+          true;
       case Query.FunctionScore scored -> scored.minScore() == null && isDecidable(scored.query());
       case Query.ScriptScore scored -> scored.minScore() == null && isDecidable(scored.query());
       case Query.Boosted boosted -> isDecidable(boosted.query());
@@ -34,7 +50,6 @@ public record WriteFilter(Query query, long nowMillis) {
               && areDecidable(bool.filter())
               && areDecidable(bool.should())
               && areDecidable(bool.mustNot());
-      case Query.Fuzzy _ -> false;
       case Query.Prefix prefix -> keepsAllTerms(prefix.rewrite());
       case Query.Wildcard wildcard -> keepsAllTerms(wildcard.rewrite());
       case Query.Regexp regexp -> keepsAllTerms(regexp.rewrite());
@@ -43,7 +58,7 @@ public record WriteFilter(Query query, long nowMillis) {
       case Query.QueryString string ->
           keepsAllTerms(string.rewrite()) && isDecidableText(string.match());
       case Query.SimpleQueryString string -> isDecidableText(string.match());
-      default -> true;
+      default -> false;
     };
   }
 

@@ -10,6 +10,7 @@ import wulan.api.job.JobPosition;
 import wulan.api.job.JobScript;
 import wulan.api.write.WriteFilter;
 import wulan.api.write.WriteItem;
+import wulan.replication.protocol.ResolvedAliases;
 import wulan.runtime.ShardId;
 import wulan.state.index.IndexMetadata;
 
@@ -18,6 +19,7 @@ import wulan.state.index.IndexMetadata;
  *
  * @param confirmed see {@link JobCursor#confirmed}
  * @param items in ascending order of position
+ * @param aliases null if the job names the index itself
  */
 public record JobWrite(
     IndexMetadata index,
@@ -29,7 +31,8 @@ public record JobWrite(
     int requiredCopyCount,
     @Nullable JobDelays delays,
     @Nullable ShardId source,
-    @Nullable JobScript script) {
+    @Nullable JobScript script,
+    @Nullable ResolvedAliases aliases) {
   /** {@code seqNo} is the position of {@code write}, or -1 if its ID is. */
   public record Item(int shardNumber, long seqNo, WriteItem write) {}
 

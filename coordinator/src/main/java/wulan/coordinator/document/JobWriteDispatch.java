@@ -81,7 +81,15 @@ final class JobWriteDispatch extends PrimaryDispatch<JobWrite.Item, WriteRespons
       batch.items.forEach(item -> items.add(item.write()));
       shards.add(
           new WriteRequest.Shard(
-              batch.shardId, batch.primaryTerm, 1, false, -1, items, write.filter()));
+              batch.shardId,
+              batch.primaryTerm,
+              1,
+              false,
+              -1,
+              items,
+              write.filter(),
+              write.aliases(),
+              null));
     }
     return new WriteRequest(
         context.scheduler().getRandom().nextLong() | 1,

@@ -222,6 +222,16 @@ public final class SearchCoordinator {
       long keepAliveNanos,
       BooleanSupplier isAbandoned,
       Callback<SearchResponse> callback) {
+    openScroll(request, null, keepAliveNanos, isAbandoned, callback);
+  }
+
+  /** Searches as through an alias with {@code aliasFilter}, unless that is null. */
+  public void openScroll(
+      SearchRequest request,
+      @Nullable Query aliasFilter,
+      long keepAliveNanos,
+      BooleanSupplier isAbandoned,
+      Callback<SearchResponse> callback) {
     startSearch(
         request,
         true,
@@ -229,7 +239,12 @@ public final class SearchCoordinator {
         callback,
         (task, targets, done) -> {
           try {
-            contexts.openScroll(task, request, targets, keepAliveNanos, done);
+            contexts.openScroll(
+                task,
+                request,
+                aliasFilter == null ? targets : targets.withFilter(aliasFilter),
+                keepAliveNanos,
+                done);
           } catch (WulanException failure) {
             done.onFailure(failure);
           }

@@ -157,7 +157,8 @@ class DeferredValidationTest {
             Settings.EMPTY.withSetting("index.refresh_interval", "2s"),
             null,
             List.of(),
-            0));
+            0,
+            false));
     master.addIndex("other");
     assertThat(validatedNames).isEmpty();
 

@@ -32,10 +32,14 @@ import wulan.state.settings.Settings;
 
 /** Turns the start of a restore into state changes, after checking its final result. */
 final class RestoreStart {
-  /** The cluster keeps its name, which its nodes need to join, and its drained nodes stay empty. */
+  /**
+   * The cluster keeps its name and its zones, which its nodes need to join, and its drained nodes
+   * stay empty.
+   */
   private static final List<String> KEPT_SETTING_KEYS =
       List.of(
           ClusterSettings.CLUSTER_NAME.key(),
+          ClusterSettings.ZONES.key(),
           ClusterSettings.EXCLUDED_NAMES.key(),
           ClusterSettings.EXCLUDED_IDS.key(),
           ClusterSettings.EXCLUDED_IPS.key(),
@@ -46,6 +50,7 @@ final class RestoreStart {
   static List<StateChange> computeChanges(
       ClusterState state, StartRestore start, MasterContext context, IndexValidator validator) {
     checkNotDeleted(state, start);
+    start.checkAliasesAreFree(state);
     StateBuilder changes = new StateBuilder(state);
     SortedMap<IndexUuid, IndexMetadata> closedByRestored = findClosedIndices(state, start);
     for (StagedIndex staged : StagedIndex.listStaged(state)) {

@@ -233,6 +233,7 @@ public final class MetadataComponent implements MasterComponent {
             context,
             requireMetadata(state, request.indices()),
             metadata -> {
+              IndexSwap.checkNotReplacedAfter(metadata, request.resolvedVersion());
               IndexMetadata updated =
                   IndexSettingsUpdate.applyChanges(
                       metadata, request.changes(), request.preserveExisting());

@@ -134,6 +134,36 @@ class BackupComponentTest {
   }
 
   @Test
+  void refusesAnAliasThatAnotherIndexHasGotWhileTheSnapshotWasRead() {
+    BackupRequest.StartRestore restore = createRestore(List.of());
+    master.createIndex("other", 1, 0);
+    master.executeRequest(
+        new MetadataRequest.UpdateAliases(
+            3, List.of(new AliasAction.Add(List.of("other"), defineAlias("stored-alias")))));
+
+    assertThatThrownBy(() -> executeRequest(restore))
+        .hasMessageContaining("alias [stored-alias] would point to both [other]");
+  }
+
+  @Test
+  void restoresNoDeclaredZones() {
+    BackupRequest.StartRestore plain = createRestore(List.of());
+    Settings stored = Settings.EMPTY.withSetting("cluster.zones", "former-zone");
+
+    executeRequest(
+        new BackupRequest.StartRestore(
+            plain.run(),
+            plain.indices(),
+            Settings.EMPTY,
+            stored,
+            List.of(),
+            plain.readVersion(),
+            false));
+
+    assertThat(master.getState().persistentSettings().values()).doesNotContainKey("cluster.zones");
+  }
+
+  @Test
   void keepsAClosedIndexIfARestoredAliasHasBecomeAnIndex() {
     IndexUuid closed = createClosedIndex();
     executeRequest(createRestore(List.of()));
@@ -387,7 +417,8 @@ class BackupComponentTest {
         Settings.EMPTY,
         null,
         templates,
-        master.getState().version());
+        master.getState().version(),
+        true);
   }
 
   private void reportRestoredShard() {

@@ -119,6 +119,11 @@ public final class JobBatchResolver {
         : 0;
   }
 
+  /** Returns whether a shard's request is a batch of a job that writes to its own source. */
+  public static boolean isWriteByQuery(List<WriteItem> items) {
+    return findJobId(items) != 0 && isMatch(items.getLast());
+  }
+
   /** {@code terms} are those of the log, which ends at {@code lastSeqNo}. */
   public Resolution resolvePart(
       List<WriteItem> items, int startIndex, TermHistory terms, long lastSeqNo) throws IOException {
@@ -240,8 +245,9 @@ public final class JobBatchResolver {
           }
           CopyDecision decision =
               excluded
-                  ? ReindexConflictPolicy.excludeItem(advance, item, replaced)
-                  : ReindexConflictPolicy.mergeItem(advance, item, replaced);
+                  ? ReindexConflictPolicy.excludeItem(
+                      advance, item, replaced, state.formatVersion())
+                  : ReindexConflictPolicy.mergeItem(advance, item, replaced, state.formatVersion());
           if (advance.script() != null) {
             ledger.recordItem(item, excluded, decision, replaced.findLive());
           }
@@ -280,7 +286,9 @@ public final class JobBatchResolver {
             case CREATED -> Outcome.CREATED;
             case UPDATED -> Outcome.UPDATED;
             case DELETED -> Outcome.DELETED;
-            case NOT_FOUND -> Outcome.UNCOUNTED;
+            // The script has turned a document of the source into this delete.
+            case NOT_FOUND ->
+                item.action() instanceof WriteItem.Index ? Outcome.DELETED : Outcome.UNCOUNTED;
             case NOOP -> Outcome.NOOP;
           };
       case WriteResult.Failed(Failure cause) -> {

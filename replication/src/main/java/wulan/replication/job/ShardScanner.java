@@ -12,11 +12,17 @@ import wulan.replication.protocol.SummaryRequest;
 import wulan.replication.store.StoreDriver;
 import wulan.runtime.Callback;
 import wulan.runtime.Unit;
+import wulan.runtime.memory.ResponseBudget;
 import wulan.state.index.IndexMetadata;
 
 /** Serves the reads of jobs on one primary. Data loop only. */
 public record ShardScanner(ReplicationContext context, ReplicationGroup group, StoreDriver store) {
-  public void scanShard(ScanRequest request, long deadlineNanos, Callback<ScanResponse> callback) {
+  /** The response counts in {@code budget} from the end of its read, which reserves for itself. */
+  public void scanShard(
+      ScanRequest request,
+      ResponseBudget budget,
+      long deadlineNanos,
+      Callback<ScanResponse> callback) {
     if (request.selection() instanceof ScanRequest.Changes changes) {
       group.writeLimiter.setLimit(
           changes.writeLimit(), group.log.getLastSeqNo(), context.scheduler.getNanos());
@@ -29,15 +35,23 @@ public record ShardScanner(ReplicationContext context, ReplicationGroup group, S
               long lastSeqNo = group.log.getLastSeqNo();
               store.runTask(
                   context.writeExecutor,
-                  shardStore ->
-                      new BatchReader(
-                              shardStore,
-                              index,
-                              request,
-                              lastSeqNo,
-                              context.filters,
-                              context.scheduler::getWallMillis)
-                          .readBatch(),
+                  shardStore -> {
+                    ScanResponse response =
+                        new BatchReader(
+                                shardStore,
+                                index,
+                                request,
+                                lastSeqNo,
+                                context.filters,
+                                context.scheduler::getWallMillis)
+                            .readBatch();
+                    // The cap keeps every stored document readable.
+                    budget.reserveBytes(
+                        Math.min(
+                            response.estimateBytes(),
+                            context.memory.responses.getLimitBytes() / 2));
+                    return response;
+                  },
                   callback);
             }));
   }

@@ -19,13 +19,20 @@ public record ResolvedAliases(long stateVersion, List<String> names) {
    * still has {@code uuid} as its write index, with the same filter and routing.
    */
   public @Nullable Failure findChange(ClusterState state, IndexUuid uuid) {
+    return findChange(state, uuid, true);
+  }
+
+  /** A write by query needs no write index: it goes to every index of its alias. */
+  public @Nullable Failure findChange(ClusterState state, IndexUuid uuid, boolean needsWriteIndex) {
     IndexState index = state.version() > stateVersion ? state.getIndex(uuid) : null;
     if (index == null) {
       return null;
     }
     for (String name : names) {
       if (index.getNameVersion(name) > stateVersion
-          || !IndexResolver.isWriteTarget(state, name, index)) {
+          || !(needsWriteIndex
+              ? IndexResolver.isWriteTarget(state, name, index)
+              : index.metadata().aliases().containsKey(name))) {
         return Rerouting.createFailure(
             "alias [" + name + "] has changed since state version " + stateVersion,
             state.version());

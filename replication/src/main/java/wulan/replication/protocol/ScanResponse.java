@@ -41,4 +41,9 @@ public record ScanResponse(
     byte[] source = operation.source();
     return source != null && source.length == 0;
   }
+
+  /** Estimates the heap of the operations. */
+  public long estimateBytes() {
+    return operations.stream().mapToLong(Operation::estimateBytes).sum();
+  }
 }

@@ -118,11 +118,18 @@ public final class Primary {
             _ -> readDocuments(request, budget, deadlineNanos, queueNanosListener, callback)));
   }
 
-  /** Refreshes every required copy, and calls back with the number of in-sync copies. */
+  /**
+   * Refreshes every required copy, and calls back with the number of in-sync copies. It waits for
+   * the whole log, because a sole primary rejoins in the same term with uncommitted operations.
+   */
   void refreshCopies(long deadlineNanos, Callback<Integer> callback) {
     long barrier = group.startBarrier();
+    long lastSeqNo = group.log.getLastSeqNo();
     group.awaitCondition(
-        () -> group.isActive() && group.isConfirmed(barrier),
+        () ->
+            group.isActive()
+                && group.isConfirmed(barrier)
+                && group.log.getCommitPoint() >= lastSeqNo,
         deadlineNanos,
         callback.onResult(
             _ ->

@@ -124,8 +124,8 @@ public final class ShardRequestHandlers {
     gatherOutcomes(
         request.shards(),
         (WriteRequest.Shard shard, Consumer<WriteResponse.Outcome> done) -> {
-          awaitPrimary(
-              shard.shardId(),
+          awaitWritablePrimary(
+              shard,
               request.stateVersion(),
               call.deadlineNanos,
               Callback.createCallback(
@@ -148,6 +148,22 @@ public final class ShardRequestHandlers {
               .closeAfterReply(context.dataLane, sender.address(), reply)
               .onSuccess(new WriteResponse(outcomes, call.latestRequestTime, call.queueNanos));
         });
+  }
+
+  /**
+   * With the state lease, this node has applied every alias change that was acknowledged before the
+   * write arrived. Without it, a primary that is cut off could execute the write in a former index.
+   */
+  private void awaitWritablePrimary(
+      WriteRequest.Shard shard, long stateVersion, long deadlineNanos, Callback<Primary> callback) {
+    if (shard.aliases() == null) {
+      awaitPrimary(shard.shardId(), stateVersion, deadlineNanos, callback);
+      return;
+    }
+    context.clusterView.awaitLeaseUntilTimeout(
+        Math.max(1, deadlineNanos - context.scheduler.getNanos()),
+        callback.onResult(
+            _ -> awaitPrimary(shard.shardId(), stateVersion, deadlineNanos, callback)));
   }
 
   /** The network can repeat an attempt that an earlier term or process of this node executed. */
@@ -199,11 +215,13 @@ public final class ShardRequestHandlers {
 
   private void handleScan(NodeIdentity sender, ScanRequest request, Callback<ScanResponse> reply) {
     long deadlineNanos = computeDeadline(request.timeoutNanos());
+    ResponseBudget budget = context.memory.createResponseBudget();
+    Callback<ScanResponse> done = budget.closeAfterReply(context.dataLane, sender.address(), reply);
     awaitPrimary(
         request.shardId(),
         request.stateVersion(),
         deadlineNanos,
-        reply.onResult(primary -> primary.scanner.scanShard(request, deadlineNanos, reply)));
+        done.onResult(primary -> primary.scanner.scanShard(request, budget, deadlineNanos, done)));
   }
 
   private void handleSummary(

@@ -16,7 +16,9 @@ import wulan.api.write.WriteItem;
 import wulan.api.write.WriteItem.RoutingDelete;
 import wulan.engineapi.store.StoredDocument;
 import wulan.replication.version.CopyDecision.Counting;
+import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
+import wulan.runtime.codec.Feature;
 
 /**
  * Merges one item of a reindex into the destination's record of its ID.
@@ -45,8 +47,12 @@ public final class ReindexConflictPolicy {
   /** Null unless format version 3 has copied {@link #latest} from this job's source index. */
   private final VersionMarker.@Nullable Origin origin;
 
+  private final @Nullable IndexUuid sourceIndex;
+  private final int formatVersion;
+
   private ReindexConflictPolicy(
-      WriteItem.AdvanceCursor batch, WriteItem item, ReplacedRecord replaced) {
+      WriteItem.AdvanceCursor batch, WriteItem item, ReplacedRecord replaced, int formatVersion) {
+    this.formatVersion = formatVersion;
     this.jobId = batch.jobId();
     this.item = item;
     this.replaced = replaced;
@@ -58,11 +64,14 @@ public final class ReindexConflictPolicy {
     ownCopy = lastCopy != null && lastCopy.jobId() == jobId ? lastCopy : null;
     VersionMarker marker = latest == null ? null : latest.marker();
     VersionMarker.Origin lastOrigin = marker == null ? null : marker.origin();
-    ShardId source = batch.source();
+    sourceIndex = findSourceIndex(batch);
     origin =
-        lastOrigin != null && source != null && lastOrigin.shardId().index().equals(source.index())
-            ? lastOrigin
-            : null;
+        lastOrigin != null && lastOrigin.shardId().index().equals(sourceIndex) ? lastOrigin : null;
+  }
+
+  private static @Nullable IndexUuid findSourceIndex(WriteItem.AdvanceCursor batch) {
+    ShardId source = batch.source();
+    return source == null ? null : source.index();
   }
 
   /**
@@ -70,8 +79,8 @@ public final class ReindexConflictPolicy {
    * reindex meets two live documents.
    */
   public static CopyDecision mergeItem(
-      WriteItem.AdvanceCursor batch, WriteItem item, ReplacedRecord replaced) {
-    ReindexConflictPolicy policy = new ReindexConflictPolicy(batch, item, replaced);
+      WriteItem.AdvanceCursor batch, WriteItem item, ReplacedRecord replaced, int formatVersion) {
+    ReindexConflictPolicy policy = new ReindexConflictPolicy(batch, item, replaced, formatVersion);
     StoredDocument live = replaced.findLive();
     if (!(item.action() instanceof WriteItem.Delete)) {
       return policy.mergeDocument(batch.seqNos().length > 0 && !policy.mirrors);
@@ -84,7 +93,7 @@ public final class ReindexConflictPolicy {
    * job's query excludes, the destination gets its version marker and the deletes of its ID.
    */
   public static CopyDecision excludeItem(
-      WriteItem.AdvanceCursor batch, WriteItem item, ReplacedRecord replaced) {
+      WriteItem.AdvanceCursor batch, WriteItem item, ReplacedRecord replaced, int formatVersion) {
     WriteItem.Merged copy = (WriteItem.Merged) item.condition();
     WriteItem.Merged versions =
         new WriteItem.Merged(
@@ -95,7 +104,8 @@ public final class ReindexConflictPolicy {
             copy.sourceSeqNo(),
             copy.deletes(),
             copy.stamp().hasExternalVersion()
-                ? VersionMarker.selectNewer(copy.marker(), VersionMarker.ofStamp(copy.stamp()))
+                ? VersionMarker.selectNewer(
+                    copy.marker(), VersionMarker.ofExcluded(copy.stamp(), findSourceIndex(batch)))
                 : copy.marker(),
             copy.clientStamp(),
             copy.moved(),
@@ -105,7 +115,8 @@ public final class ReindexConflictPolicy {
     return mergeItem(
         batch,
         new WriteItem(item.id(), item.routing(), new WriteItem.Delete(), versions),
-        replaced);
+        replaced,
+        formatVersion);
   }
 
   /** In its {@code secondPass}, a job sends documents that it can have copied and counted. */
@@ -159,6 +170,14 @@ public final class ReindexConflictPolicy {
         && (!allowEqual || rules.comparison() == Comparison.EXTERNAL_GTE)
         && (allowEqual ? copy.version() < stored.version() : copy.version() <= stored.version())) {
       return VersionPolicy.describeConflict(stored.version(), stamp.externalVersion(), allowEqual);
+    }
+    VersionMarker marker = stored.deleted() && !mirrors ? stored.marker() : null;
+    if (marker != null
+        && marker.excludedFrom() != null
+        && !marker.excludedFrom().equals(sourceIndex)
+        && marker.isNewerThan(VersionMarker.ofStamp(stamp))) {
+      return VersionPolicy.describeConflict(
+          marker.externalVersion(), stamp.externalVersion(), allowEqual);
     }
     VersionStamp newer = findNewerStamp(stored, allowEqual);
     return newer == null
@@ -452,7 +471,11 @@ public final class ReindexConflictPolicy {
     }
     return marker == null || !marker.isNewerThan(VersionMarker.ofStamp(stamp))
         ? null
-        : new VersionMarker(marker.externalVersion(), marker.superseded());
+        : new VersionMarker(
+            marker.externalVersion(),
+            marker.superseded(),
+            null,
+            Feature.MARKER_SOURCES.isEnabled(formatVersion) ? marker.excludedFrom() : null);
   }
 
   /** A copy with {@code stamp} has overruled a client's write whose stamp is not lower. */

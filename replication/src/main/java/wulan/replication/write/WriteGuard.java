@@ -3,6 +3,7 @@ package wulan.replication.write;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.replication.group.ReplicationGroup;
+import wulan.replication.job.JobBatchResolver;
 import wulan.replication.protocol.ResolvedAliases;
 import wulan.replication.shard.DiskMonitor;
 import wulan.replication.store.StoreDriver;
@@ -36,7 +37,12 @@ record WriteGuard(ClusterView clusterView, ReplicationGroup group, StoreDriver s
   @Nullable Failure findRefusal(PendingWrite write) {
     ResolvedAliases aliases = write.request.aliases();
     Failure refusal =
-        aliases == null ? null : aliases.findChange(clusterView.getState(), group.shardId.index());
+        aliases == null
+            ? null
+            : aliases.findChange(
+                clusterView.getState(),
+                group.shardId.index(),
+                !JobBatchResolver.isWriteByQuery(write.request.items()));
     if (refusal == null) {
       refusal = IndexSwap.findWriteRefusal(getLatestIndex(), write.jobId);
     }

@@ -56,7 +56,11 @@ public record BlockHandler(AdminContext context, Operation operation) implements
               .filter(index -> block.isSet(index) == opens)
               .forEach(index -> changedNames.add(index.name()));
           return new MetadataRequest.UpdateIndexSettings(
-              context.generateId(), IndexParameters.listUuids(indices), changes, false);
+              context.generateId(),
+              IndexParameters.listUuids(indices),
+              changes,
+              false,
+              state.version());
         },
         (acknowledged, callback) ->
             callback.onSuccess(

@@ -31,6 +31,7 @@ public record PutIndexSettingsHandler(AdminContext context) implements RestHandl
                 context.generateId(),
                 IndexParameters.listUuids(resolveIndices.apply(state)),
                 changes,
-                preserveExisting));
+                preserveExisting,
+                state.version()));
   }
 }

@@ -10,6 +10,9 @@ public enum Feature {
 
   /** The state records the version at which each alias last changed. */
   ALIAS_VERSIONS(3),
+
+  /** The marker of an excluded document names its index, and refuses older copies from others. */
+  MARKER_SOURCES(5),
   ;
 
   private final int firstVersion;

@@ -301,7 +301,8 @@ public record Repository(RepositoryDefinition definition, BlobStore store, int f
   }
 
   private <T> T readRecord(String name, Codec<T> codec, int maxFormatVersion) throws IOException {
-    return RepositoryFormat.decodeRecord(name, codec, store.readBlob(name), maxFormatVersion);
+    return RepositoryFormat.decodeRecord(
+        name, codec, store.readBlob(RepositoryFormat.checkPath(name)), maxFormatVersion);
   }
 
   /** Writes a record that clusters of every version read, and returns the size of its blob. */

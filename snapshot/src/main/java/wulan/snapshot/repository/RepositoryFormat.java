@@ -108,6 +108,16 @@ public final class RepositoryFormat {
         : -1;
   }
 
+  /**
+   * Returns {@code path}, a part of which a record has supplied, unless it leaves its directory.
+   */
+  static String checkPath(String path) throws CorruptDataException {
+    if (path.contains("..")) {
+      throw new CorruptDataException("the repository names the invalid blob [" + path + "]");
+    }
+    return path;
+  }
+
   /** Every node that can write to the snapshot's repository sees this blob while it runs. */
   static String formatMarkerName(long sequence, long runId) {
     return SNAPSHOT_DIRECTORY + "/" + formatAttemptName(sequence, runId) + "-started";

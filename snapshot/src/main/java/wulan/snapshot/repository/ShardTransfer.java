@@ -93,7 +93,9 @@ public abstract class ShardTransfer implements Closeable {
   final byte[] readPart(StoreFile file, long fileOffset, Blob part) throws IOException {
     int length = (int) part.length();
     byte[] bytes = getBuffer(length);
-    repository.store().readRange(resolveBlob(part.name()), 0, bytes, length);
+    repository
+        .store()
+        .readRange(RepositoryFormat.checkPath(resolveBlob(part.name())), 0, bytes, length);
     if (file.countIntactBytes(fileOffset, ByteBuffer.wrap(bytes, 0, length)) < length) {
       throw createCorruption(part);
     }
@@ -108,7 +110,10 @@ public abstract class ShardTransfer implements Closeable {
     int startOffset = range.getFirst().offset();
     int length = range.getLast().offset() + range.getLast().value().length() - startOffset;
     byte[] bytes = getBuffer(length);
-    repository.store().readRange(resolveBlob(pack.name()), startOffset, bytes, length);
+    repository
+        .store()
+        .readRange(
+            RepositoryFormat.checkPath(resolveBlob(pack.name())), startOffset, bytes, length);
     for (PackedValue packed : range) {
       if (RepositoryFormat.computeChecksum(
               bytes, packed.offset() - startOffset, packed.value().length())

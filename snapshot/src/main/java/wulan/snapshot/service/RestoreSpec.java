@@ -3,7 +3,6 @@ package wulan.snapshot.service;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -26,7 +25,6 @@ import wulan.state.index.Alias;
 import wulan.state.index.IndexBlock;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexResolver;
-import wulan.state.index.IndexState;
 import wulan.state.settings.Settings;
 
 /**
@@ -99,21 +97,23 @@ public record RestoreSpec(
           metadata.uuid(),
           new BackupRun.RestoredIndex(metadata.name(), index.uuid(), content.shards(), null));
     }
-    if (includeAliases == null) {
-      checkAliasesAreFree(state, indices);
-    }
     GlobalContent global =
         includeGlobalState
             ? repository.readGlobalState(contentName, state.getEncodingVersion())
             : null;
-    return new BackupRequest.StartRestore(
-        new BackupRun.Restore(
-            runId, repositoryName, snapshotName, entry.runId(), nowMillis, restored),
-        List.copyOf(indices.values()),
-        settingChanges,
-        global == null ? null : global.settings(),
-        global == null ? List.of() : global.templates(),
-        state.version());
+    BackupRequest.StartRestore request =
+        new BackupRequest.StartRestore(
+            new BackupRun.Restore(
+                runId, repositoryName, snapshotName, entry.runId(), nowMillis, restored),
+            List.copyOf(indices.values()),
+            settingChanges,
+            global == null ? null : global.settings(),
+            global == null ? List.of() : global.templates(),
+            state.version(),
+            includeAliases == null);
+    // The master decides, but before format version 5 it does not get the requirement.
+    request.checkAliasesAreFree(state);
+    return request;
   }
 
   /** A restored index is open, and keeps its other blocks. */
@@ -140,21 +140,6 @@ public record RestoreSpec(
         stored.mapping(),
         aliases,
         stored.analysisVersion());
-  }
-
-  /** Searches through a shared alias would return the snapshot's outdated documents as well. */
-  private static void checkAliasesAreFree(ClusterState state, Map<String, IndexMetadata> indices) {
-    for (IndexMetadata index : indices.values()) {
-      for (String alias : index.aliases().keySet()) {
-        for (IndexState holder : state.getAliasedIndices(alias)) {
-          if (!indices.containsKey(holder.metadata().name())) {
-            throw WulanException.createIllegalArgument(
-                "alias [%s] would point to both [%s] and the restored [%s]; set include_aliases to false, or to true to share it, or set rename_alias_pattern"
-                    .formatted(alias, holder.metadata().name(), index.name()));
-          }
-        }
-      }
-    }
   }
 
   private WulanException createFailure(Repository repository, String reason) {

@@ -2,6 +2,7 @@ package wulan.state.admin;
 
 import java.util.List;
 import wulan.runtime.IndexUuid;
+import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 import wulan.state.MasterRequest;
 import wulan.state.index.Template;
@@ -25,11 +26,23 @@ public sealed interface MetadataRequest extends MasterRequest {
    *
    * @param changes as for {@link Settings#applyChanges}
    * @param preserveExisting whether keys that an index already sets are left as they are
+   * @param resolvedVersion the state version in which the client's names selected {@code indices}
    */
   @TypeId(213)
   record UpdateIndexSettings(
-      long requestId, List<IndexUuid> indices, Settings changes, boolean preserveExisting)
-      implements MetadataRequest {}
+      long requestId,
+      List<IndexUuid> indices,
+      Settings changes,
+      boolean preserveExisting,
+      @Since(value = 5, defaultValue = "9223372036854775807", droppable = true)
+          long resolvedVersion)
+      implements MetadataRequest {
+    /** Creates a request for {@code indices} themselves, whatever replaces them. */
+    public UpdateIndexSettings(
+        long requestId, List<IndexUuid> indices, Settings changes, boolean preserveExisting) {
+      this(requestId, indices, changes, preserveExisting, Long.MAX_VALUE);
+    }
+  }
 
   /** Changes cluster settings as {@link Settings#applyChanges} does. */
   @TypeId(212)

@@ -1,15 +1,20 @@
 package wulan.state.backup;
 
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Failure;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
+import wulan.runtime.WulanException;
 import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
+import wulan.state.ClusterState;
 import wulan.state.MasterRequest;
 import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexState;
 import wulan.state.index.Template;
 import wulan.state.settings.Settings;
 
@@ -94,6 +99,7 @@ public sealed interface BackupRequest extends MasterRequest {
    * @param settingChanges as for {@link Settings#applyChanges}, for each index
    * @param clusterSettings the persistent settings to restore, or null
    * @param readVersion a state version that the sender had applied before it read the snapshot
+   * @param requiresFreeAliases whether no other index may have an alias of {@code indices}
    */
   @TypeId(28808)
   record StartRestore(
@@ -102,6 +108,27 @@ public sealed interface BackupRequest extends MasterRequest {
       Settings settingChanges,
       @Nullable Settings clusterSettings,
       List<Template> templates,
-      @Since(value = 3, droppable = true) long readVersion)
-      implements BackupRequest {}
+      @Since(value = 3, droppable = true) long readVersion,
+      @Since(value = 5, droppable = true) boolean requiresFreeAliases)
+      implements BackupRequest {
+    /** Throws a 400 for a shared alias, whose searches would return outdated documents as well. */
+    public void checkAliasesAreFree(ClusterState state) {
+      if (!requiresFreeAliases) {
+        return;
+      }
+      Set<String> restoredNames =
+          indices.stream().map(IndexMetadata::name).collect(Collectors.toSet());
+      for (IndexMetadata index : indices) {
+        for (String alias : index.aliases().keySet()) {
+          for (IndexState holder : state.getAliasedIndices(alias)) {
+            if (!restoredNames.contains(holder.metadata().name())) {
+              throw WulanException.createIllegalArgument(
+                  "alias [%s] would point to both [%s] and the restored [%s]; set include_aliases to false, or to true to share it, or set rename_alias_pattern"
+                      .formatted(alias, holder.metadata().name(), index.name()));
+            }
+          }
+        }
+      }
+    }
+  }
 }

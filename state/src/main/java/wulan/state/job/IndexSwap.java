@@ -108,4 +108,19 @@ public record IndexSwap(long jobId, Phase phase, long version, long minPrimaryTe
               .formatted(subject, index.name()));
     }
   }
+
+  /**
+   * Throws a 409 if a swap has replaced {@code index} after a request selected it in {@code
+   * resolvedVersion}. The swap has copied the blocks, so a later change would not reach the alias.
+   */
+  public static void checkNotReplacedAfter(IndexMetadata index, long resolvedVersion) {
+    IndexSwap swap = index.swap();
+    if (swap != null && swap.phase == Phase.REPLACED && swap.version > resolvedVersion) {
+      throw new WulanException(
+          409,
+          "illegal_state_exception",
+          "a live reindex replaced [%s] while the request ran, and nothing was changed; repeat the request"
+              .formatted(index.name()));
+    }
+  }
 }

@@ -1,7 +1,10 @@
 package wulan.coordinator.search.routing;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -94,6 +97,27 @@ public record SearchTargets(
 
   public SearchTargets withShards(List<Shard> newShards) {
     return new SearchTargets(indices, newShards, preference, contextId, contextPeers);
+  }
+
+  /** Returns these targets with {@code filter} on every index. */
+  public SearchTargets withFilter(Query filter) {
+    Map<Integer, Index> filteredByOrdinal = new LinkedHashMap<>();
+    indices.forEach(
+        index ->
+            filteredByOrdinal.put(
+                index.firstOrdinal, new Index(index.metadata, index.firstOrdinal, filter)));
+    return new SearchTargets(
+        List.copyOf(filteredByOrdinal.values()),
+        shards.stream()
+            .map(
+                shard ->
+                    new Shard(
+                        requireNonNull(filteredByOrdinal.get(shard.index.firstOrdinal)),
+                        shard.number))
+            .toList(),
+        preference,
+        contextId,
+        contextPeers);
   }
 
   public SearchTargets withPreference(Preference newPreference) {

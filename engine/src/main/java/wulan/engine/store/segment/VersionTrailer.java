@@ -31,6 +31,10 @@ record VersionTrailer(@Nullable VersionMarker marker, @Nullable VersionHistory h
   private static final int HAS_COPY = 8;
   private static final int COPY_CREATED = 16;
   private static final int HAS_CLIENT_STAMP = 32;
+
+  /** Since format version 5. The index follows the origin, and a marker never has both. */
+  private static final int HAS_EXCLUDED_FROM = 64;
+
   private static final int MAX_FIXED_HISTORY_LENGTH = 96;
   private static final int MAX_FORMER_ROUTING_LENGTH = 48;
 
@@ -52,16 +56,21 @@ record VersionTrailer(@Nullable VersionMarker marker, @Nullable VersionHistory h
       return;
     }
     VersionHistory.Copy copy = history == null ? null : history.copy();
+    IndexUuid excludedFrom = marker == null ? null : marker.excludedFrom();
     output.writeVLong(marker == null ? 0 : marker.externalVersion());
     output.writeByte(
         (byte)
             ((marker == null ? NO_MARKER : marker.superseded() ? SUPERSEDED : 0)
+                | (excludedFrom == null ? 0 : HAS_EXCLUDED_FROM)
                 | (history == null ? 0 : HAS_HISTORY)
                 | (copy == null ? 0 : HAS_COPY)
                 | (copy != null && copy.created() ? COPY_CREATED : 0)
                 | (copy != null && copy.clientStamp() != null ? HAS_CLIENT_STAMP : 0)));
     if (marker != null) {
       writeOrigin(output, marker.origin());
+    }
+    if (excludedFrom != null) {
+      output.writeLong(excludedFrom.value());
     }
     if (history != null) {
       writeHistory(output, history);
@@ -74,7 +83,11 @@ record VersionTrailer(@Nullable VersionMarker marker, @Nullable VersionHistory h
     VersionMarker marker =
         (flags & NO_MARKER) != 0
             ? null
-            : new VersionMarker(externalVersion, (flags & SUPERSEDED) != 0, readOrigin(input));
+            : new VersionMarker(
+                externalVersion,
+                (flags & SUPERSEDED) != 0,
+                readOrigin(input),
+                (flags & HAS_EXCLUDED_FROM) == 0 ? null : new IndexUuid(input.readLong()));
     return new VersionTrailer(
         marker, (flags & HAS_HISTORY) == 0 ? null : readHistory(input, flags));
   }
