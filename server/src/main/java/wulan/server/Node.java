@@ -22,6 +22,7 @@ import wulan.runtime.NodeRuntime;
 import wulan.runtime.network.Lane;
 import wulan.runtime.network.NodeAddress;
 import wulan.server.runtime.DataDirectory;
+import wulan.server.runtime.HeapMonitor;
 import wulan.server.runtime.ProcessRuntime;
 import wulan.server.security.HandshakeExecutors;
 import wulan.server.security.NodeCredentials;
@@ -63,6 +64,9 @@ public final class Node implements Closeable {
             security == null ? ChannelSecurity.PLAINTEXT : security,
             options.sockets,
             haltAction);
+    if (options.ownsProcess) {
+      HeapMonitor.startMonitor(runtime.getMemory().guard);
+    }
     LoopScheduler dataLoop = runtime.getScheduler(Lane.Kind.DATA);
     int httpThreadCount = Runtime.getRuntime().availableProcessors() / PROCESSORS_PER_HTTP_THREAD;
     httpLoops =

@@ -31,6 +31,7 @@ final class NodeCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     validateUnits();
     validateLogLevel(System.getenv("WULAN_LOG_LEVEL"));
+    options.ownsProcess = true;
     Node node = new Node(options, () -> Runtime.getRuntime().halt(HALT_STATUS));
     if (options.pidFile != null) {
       Files.writeString(options.pidFile, Long.toString(ProcessHandle.current().pid()));

@@ -161,6 +161,9 @@ public final class NodeOptions {
   /** No option: only the temporary nodes of a {@link WarmUp} use other sockets. */
   Sockets sockets = Sockets.TCP;
 
+  /** No option: whether the process is this node's, so that the node guards its heap. */
+  boolean ownsProcess;
+
   /** Returns whether the node belongs to a {@link WarmUp}, so that its data need not be durable. */
   boolean isTemporary() {
     return sockets.usesDomainSockets();

@@ -147,6 +147,7 @@ final class SimulatedSearchCluster {
         Collections.newSetFromMap(new IdentityHashMap<>());
 
     Runnable acquisitionListener = () -> {};
+    Runnable searchListener = () -> {};
 
     /** If set, it identifies the store of every shard, and their readers are acquired together. */
     @Nullable Object alignedStore;
@@ -210,6 +211,7 @@ final class SimulatedSearchCluster {
       searchCount++;
       searchedRequests.add(job);
       deadlineChecks.add(checkDeadline);
+      searchListener.run();
       machine.prolongCurrentTask(searchNanos);
       countLimits.add(job.body().totalHitsLimit());
       shards.forEach(shard -> mappingVersions.add(shard.index().mapping().version()));

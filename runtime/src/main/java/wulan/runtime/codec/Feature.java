@@ -5,6 +5,8 @@ package wulan.runtime.codec;
  * a format version only through this enum. A record component needs only {@link Since}.
  */
 public enum Feature {
+  /** A node tells the caller of a search how much heap the search has allocated. */
+  HEAP_USAGE_REPORTS(5),
   /** Raft entries, state snapshots and master requests hold a repeated JSON value once. */
   SHARED_VALUES(3),
 

@@ -44,6 +44,9 @@ public final class MemoryBudget {
 
   private volatile boolean hasWaiters;
 
+  /** Whether {@link HeapGuard} has found the heap full, so that nothing is free. */
+  private volatile boolean exhausted;
+
   MemoryBudget(@Nullable MemoryBudget parent, Limit limit, boolean obeysParent) {
     this(parent, limit.toString(), limit::getValue, obeysParent);
   }
@@ -83,7 +86,13 @@ public final class MemoryBudget {
 
   /** Returns the bytes below the limit of this budget; negative if it is exceeded. */
   public long getFreeBytes() {
-    return getLimitBytes() - usedBytes.get();
+    long freeBytes = getLimitBytes() - usedBytes.get();
+    return exhausted ? Math.min(-1, freeBytes) : freeBytes;
+  }
+
+  void setExhausted(boolean newExhausted) {
+    exhausted = newExhausted;
+    notifyWaiters();
   }
 
   public boolean isExceeded() {
@@ -96,7 +105,7 @@ public final class MemoryBudget {
    * subtracts the bytes again.
    */
   public @Nullable MemoryBudget addBytes(long byteCount) {
-    boolean exceeded = usedBytes.addAndGet(byteCount) > getLimitBytes();
+    boolean exceeded = usedBytes.addAndGet(byteCount) > getLimitBytes() || exhausted;
     MemoryBudget exceededAncestor = parent == null ? null : parent.addBytes(byteCount);
     if (byteCount < 0 && hasWaiters) {
       notifyWaiters();
@@ -106,6 +115,9 @@ public final class MemoryBudget {
 
   /** Returns the 429 for a request that needs {@code byteCount}, which this budget lacks. */
   public WulanException createRejection(long byteCount) {
+    if (exhausted) {
+      return HeapGuard.createRejection();
+    }
     return new WulanException(
         429,
         "circuit_breaking_exception",

@@ -14,6 +14,9 @@ public final class MemoryBudgets {
   /** The root. Memory that cannot be refused, such as tail segments, is added to it directly. */
   public final MemoryBudget heap = new MemoryBudget(null, Limit.RESERVED_MEMORY, false);
 
+  /** Stops tasks and exhausts the root when the heap is full of what no budget has counted. */
+  public final HeapGuard guard = new HeapGuard(heap);
+
   public final MemoryBudget bodies = new MemoryBudget(heap, Limit.REQUEST_MEMORY, true);
   public final MemoryBudget responses = new MemoryBudget(heap, Limit.RESPONSE_MEMORY, true);
   public final MemoryBudget aggregations = new MemoryBudget(heap, Limit.AGGREGATION_MEMORY, true);

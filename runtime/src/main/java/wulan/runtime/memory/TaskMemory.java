@@ -3,14 +3,17 @@ package wulan.runtime.memory;
 /**
  * The heap that the calling thread's task holds until it returns, such as a compiled query or the
  * candidates of a sort. It counts in {@link MemoryBudgets#responses}. The account is bound to the
- * thread, so code that indexing shares with searches can report to it; indexing has none.
+ * thread, so code that indexing shares with searches can report to it; indexing has none. {@link
+ * HeapGuard} can stop the task at each reservation.
  */
 public final class TaskMemory {
   /** A nested task replaces the reservation, which costs less than another binding. */
   private static final class Account {
+    final HeapGuard guard;
     MemoryBudget.Reservation reservation;
 
-    Account(MemoryBudget.Reservation reservation) {
+    Account(HeapGuard guard, MemoryBudget.Reservation reservation) {
+      this.guard = guard;
       this.reservation = reservation;
     }
   }
@@ -21,10 +24,12 @@ public final class TaskMemory {
 
   /** Runs {@code task} with an account of its own, which is released when it returns. */
   public static <T, X extends Throwable> T runTask(ScopedValue.CallableOp<T, X> task) throws X {
-    try (MemoryBudget.Reservation reservation =
-        MemoryBudgets.getCurrent().responses.createReservation()) {
+    MemoryBudgets memory = MemoryBudgets.getCurrent();
+    try (MemoryBudget.Reservation reservation = memory.responses.createReservation()) {
       if (!CURRENT.isBound()) {
-        return ScopedValue.where(CURRENT, new Account(reservation)).call(task);
+        return memory.guard.runTask(
+            _ -> {},
+            () -> ScopedValue.where(CURRENT, new Account(memory.guard, reservation)).call(task));
       }
       Account account = CURRENT.get();
       MemoryBudget.Reservation outerReservation = account.reservation;
@@ -45,7 +50,11 @@ public final class TaskMemory {
   /** Counts {@code byteCount} before it is allocated, or throws a 429. A negative one releases. */
   public static void reserveBytes(long byteCount) {
     if (CURRENT.isBound()) {
-      CURRENT.get().reservation.reserveBytes(byteCount);
+      Account account = CURRENT.get();
+      if (byteCount > 0) {
+        account.guard.checkTask();
+      }
+      account.reservation.reserveBytes(byteCount);
     }
   }
 }

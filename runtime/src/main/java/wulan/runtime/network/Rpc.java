@@ -21,8 +21,11 @@ import wulan.runtime.Nanos;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.BinaryReader;
+import wulan.runtime.codec.Feature;
 import wulan.runtime.codec.MessageTypes;
+import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
+import wulan.runtime.memory.HeapUsage;
 import wulan.runtime.task.Scheduler;
 
 /**
@@ -40,6 +43,9 @@ public final class Rpc {
   public static final String TIMEOUT = "receive_timeout_transport_exception";
   public static final String DISCONNECTED = "node_disconnected_exception";
 
+  /** Replaces {@link #DISCONNECTED} for a call that was filling the heap of its destination. */
+  public static final String ENDED_NODE = "request_ended_node_exception";
+
   /**
    * Serves one request type. Throwing a {@link WulanException} is the same as failing the reply.
    */
@@ -48,12 +54,17 @@ public final class Rpc {
     void handleRequest(NodeIdentity sender, Q request, Callback<R> reply);
   }
 
+  /** A call that this node is handling. As a supplier, it tells whether the call is aborted. */
+  public interface RunningCall extends BooleanSupplier {
+    /** Tells the caller what a task of the call has allocated. Callable from any thread. */
+    void reportHeapUsage(HeapUsage usage);
+  }
+
   /** Serves one request type whose work can be aborted. */
   @FunctionalInterface
   public interface AbortableHandler<Q, R> {
-    /** {@code isAborted} is thread-safe. The handler replies to an aborted request too. */
-    void handleRequest(
-        NodeIdentity sender, Q request, BooleanSupplier isAborted, Callback<R> reply);
+    /** {@code call} is thread-safe. The handler replies to an aborted request too. */
+    void handleRequest(NodeIdentity sender, Q request, RunningCall call, Callback<R> reply);
   }
 
   /** Serves one request type for which the order of a sender's calls matters. */
@@ -70,6 +81,18 @@ public final class Rpc {
      * still runs. The notice can be lost.
      */
     void abortCall();
+
+    /**
+     * Returns whether the destination has lately reported that the call keeps allocating. It is
+     * then at work, and sending the request to another node can exhaust that one's heap too.
+     */
+    boolean isAllocating();
+
+    /**
+     * Returns the failure of a call whose destination is gone: {@code cause}, or else one of the
+     * type {@link #ENDED_NODE}, which must not be retried.
+     */
+    Failure explainLoss(Failure cause);
   }
 
   /** A request on the network. */
@@ -91,6 +114,10 @@ public final class Rpc {
   @TypeId(163)
   record Abort(long callId) implements Message {}
 
+  @TypeId(176)
+  @Since(5)
+  record UsageReport(long callId, HeapUsage usage) implements Message {}
+
   /** Its {@link #run} is the timeout. */
   private final class PendingCall implements CallHandle, Runnable {
     final long callId = nextCallId++;
@@ -102,6 +129,12 @@ public final class Rpc {
     final long deadlineNanos;
     @Nullable Cancellable timer;
     boolean ended;
+    boolean endangersNode;
+
+    /** How long the call counts as allocating after {@link #reportNanos}. */
+    long reportValidityNanos;
+
+    long reportNanos;
 
     PendingCall(NodeAddress destination, long timeoutNanos, Callback<Message> callback) {
       this.destination = destination;
@@ -144,10 +177,36 @@ public final class Rpc {
         router.sendMessage(destination, relay, new Abort(callId));
       }
     }
+
+    void recordUsage(HeapUsage usage) {
+      endangersNode |= usage.endangersNode();
+      reportNanos = scheduler.getNanos();
+      long validityNanos =
+          endangersNode
+              ? MAX_REPORT_VALIDITY_NANOS
+              : MIN_REPORT_VALIDITY_NANOS + usage.allocatedBytes() * PAUSE_NANOS_PER_BYTE;
+      reportValidityNanos =
+          Math.clamp(validityNanos, reportValidityNanos, MAX_REPORT_VALIDITY_NANOS);
+    }
+
+    @Override
+    public boolean isAllocating() {
+      return reportValidityNanos > 0 && scheduler.getNanos() - reportNanos < reportValidityNanos;
+    }
+
+    @Override
+    public Failure explainLoss(Failure cause) {
+      return endangersNode
+          ? new Failure(
+              500,
+              ENDED_NODE,
+              "the request was filling the heap of the node at %s when that node stopped responding, so it is not sent to another node"
+                  .formatted(destination))
+          : cause;
+    }
   }
 
-  /** A call that this node is handling. */
-  private final class HandledCall implements Callback<Message>, BooleanSupplier {
+  private final class HandledCall implements Callback<Message>, RunningCall {
     final NodeIdentity caller;
     final @Nullable NodeAddress relay;
     final long callId;
@@ -173,6 +232,16 @@ public final class Rpc {
     public boolean getAsBoolean() {
       return aborted;
     }
+
+    @Override
+    public void reportHeapUsage(HeapUsage usage) {
+      scheduler.executeTask(
+          () -> {
+            if (Feature.HEAP_USAGE_REPORTS.isEnabled(network.getFormatVersion())) {
+              router.sendMessage(caller.address(), relay, new UsageReport(callId, usage));
+            }
+          });
+    }
   }
 
   private static final long TICK_NANOS = Nanos.ofMillis(100);
@@ -183,6 +252,12 @@ public final class Rpc {
 
   /** A probe lists only calls of this age, so that it overtakes none that is merely delayed. */
   private static final int MIN_LOST_CALL_TICKS = 5;
+
+  /** A report lasts through a collection that copies all that the call has allocated. */
+  private static final long PAUSE_NANOS_PER_BYTE = 10;
+
+  private static final long MIN_REPORT_VALIDITY_NANOS = Nanos.ofMillis(100);
+  private static final long MAX_REPORT_VALIDITY_NANOS = Nanos.ofSeconds(10);
 
   private static final int MAX_PROBED_CALL_COUNT = 1024;
 
@@ -209,7 +284,13 @@ public final class Rpc {
     this.scheduler = scheduler;
     this.nextCallId = bootId;
     for (Class<? extends Message> type :
-        List.of(Call.class, Reply.class, Probe.class, ProbeReply.class, Abort.class)) {
+        List.of(
+            Call.class,
+            Reply.class,
+            Probe.class,
+            ProbeReply.class,
+            Abort.class,
+            UsageReport.class)) {
       network.registerHandler(type, (sender, message) -> handleMessage(sender, null, message));
     }
     network.addDisconnectListener(this::handleDisconnect);
@@ -235,7 +316,7 @@ public final class Rpc {
    * Returns whether {@code failure} is a timeout or a disconnect rather than a handler's answer.
    */
   public static boolean isTransportFailure(WulanException failure) {
-    return failure.hasType(TIMEOUT) || failure.hasType(DISCONNECTED);
+    return failure.hasType(TIMEOUT) || failure.hasType(DISCONNECTED) || failure.hasType(ENDED_NODE);
   }
 
   /**
@@ -339,6 +420,12 @@ public final class Rpc {
         HandledCall call = handledCalls.get(callId);
         if (call != null) {
           call.aborted = true;
+        }
+      }
+      case UsageReport(long callId, HeapUsage usage) -> {
+        PendingCall call = pendingCalls.get(callId);
+        if (call != null) {
+          call.recordUsage(usage);
         }
       }
       default -> channels.forEach(channel -> channel.handleMessage(sender, relay, message));
@@ -464,9 +551,12 @@ public final class Rpc {
   }
 
   private void failCall(long callId, String type, String reason) {
-    Callback<Message> callback = removeCall(callId);
-    if (callback != null) {
-      callback.onFailure(new WulanException(503, type, reason));
+    PendingCall call = pendingCalls.get(callId);
+    if (call != null) {
+      removeCall(callId);
+      Failure failure = new Failure(503, type, reason);
+      call.callback.onFailure(
+          (type.equals(DISCONNECTED) ? call.explainLoss(failure) : failure).toException());
     }
   }
 

@@ -1,7 +1,10 @@
 package wulan.coordinator.search.phase;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import wulan.api.search.Hit;
 import wulan.coordinator.search.SearchFailures;
 import wulan.coordinator.search.protocol.SearchMessages.FetchResponse;
@@ -11,6 +14,7 @@ import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
 import wulan.runtime.WulanException;
 import wulan.runtime.network.Request;
+import wulan.runtime.network.Rpc;
 
 /**
  * Concurrent fetches from the nodes of a search. If a fetch fails or its node falls silent, a new
@@ -44,8 +48,13 @@ final class FetchRound {
     pendingCount++;
     Fetch fetch = new Fetch(result, hitsConsumer);
     fetch.watchSilence();
-    result.peer.callPeer(
-        attempt.services.lane(), attempt.task, request, attempt.getMinRoundTimeoutNanos(), fetch);
+    fetch.call =
+        result.peer.callPeer(
+            attempt.services.lane(),
+            attempt.task,
+            request,
+            attempt.getMinRoundTimeoutNanos(),
+            fetch);
   }
 
   /** Follows the last {@link #sendFetch}. Runs the listener inline if there was none. */
@@ -59,6 +68,7 @@ final class FetchRound {
     private final NodeResult result;
     private final Consumer<List<Hit>> hitsConsumer;
     private Cancellable silenceTimer = () -> {};
+    private Rpc.@Nullable CallHandle call;
     private boolean completed;
 
     Fetch(NodeResult result, Consumer<List<Hit>> hitsConsumer) {
@@ -106,6 +116,7 @@ final class FetchRound {
       long silenceNanos =
           Math.max(minSilenceNanos, attempt.services.hedgePolicy().getSilenceNanos());
       if (result.peer.isSilent(attempt.getNanos(), silenceNanos)
+          && !requireNonNull(call).isAllocating()
           && attempt.services.hedgePolicy().tryChargeHedge(result.peer, attempt.getNanos())) {
         onFailure(SearchFailures.createTimeout().toException());
       } else {

@@ -104,7 +104,7 @@ public final class SearchPeer {
    * Sends {@code request}. When {@code task} ends, the call is aborted but still awaited, since a
    * late answer shows that the node is back.
    */
-  public <R extends Message> void callPeer(
+  public <R extends Message> Rpc.CallHandle callPeer(
       Lane lane, SearchTask task, Request<R> request, long timeoutNanos, Callback<R> callback) {
     Scheduler scheduler = lane.scheduler();
     lastSendNanos = scheduler.getNanos();
@@ -133,6 +133,7 @@ public final class SearchPeer {
                 recorder.runBefore(() -> task.removeCall(call.get())));
     call.set(handle);
     task.addCall(handle);
+    return handle;
   }
 
   /** {@code delayNanos} is the time that the request spent in queues and on the network. */

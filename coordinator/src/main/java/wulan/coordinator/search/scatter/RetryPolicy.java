@@ -8,6 +8,7 @@ import wulan.runtime.Invariants;
 import wulan.runtime.Nanos;
 import wulan.runtime.memory.MemoryBudget;
 import wulan.runtime.memory.ResponseBudget;
+import wulan.runtime.network.Rpc;
 
 /**
  * Decides what a search repeats after a failure: one shard, the query of one node, or the whole
@@ -65,9 +66,14 @@ public final class RetryPolicy {
         startNanos + Math.min(MAX_SERIAL_RESTART_WAIT_NANOS, timeoutNanos / 2);
   }
 
-  /** Every copy with the same mapping refuses an invalid request, so only that is final. */
+  /**
+   * Every copy with the same mapping refuses an invalid request, and a request that has ended one
+   * node would end the next. Only those failures are final.
+   */
   static Action handleShardFailure(Failure failure) {
-    return failure.getKind() == FailureKind.INVALID_REQUEST ? Action.FAIL : Action.OTHER_COPY;
+    return failure.getKind() == FailureKind.INVALID_REQUEST || failure.type().equals(Rpc.ENDED_NODE)
+        ? Action.FAIL
+        : Action.OTHER_COPY;
   }
 
   /**
@@ -113,7 +119,7 @@ public final class RetryPolicy {
 
   /** A node whose readers have only expired is asked again, which keeps its scores. */
   public Action handleFetchFailure(Failure failure) {
-    if (ResponseBudget.isSizeFailure(failure)) {
+    if (ResponseBudget.isSizeFailure(failure) || failure.type().equals(Rpc.ENDED_NODE)) {
       return Action.FAIL;
     }
     fetchFailureCount++;

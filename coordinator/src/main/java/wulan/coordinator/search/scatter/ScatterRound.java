@@ -32,6 +32,7 @@ import wulan.runtime.Cancellable;
 import wulan.runtime.Failure;
 import wulan.runtime.FailureKind;
 import wulan.runtime.memory.ResponseBudget;
+import wulan.runtime.network.Rpc;
 import wulan.runtime.task.Scheduler;
 
 /**
@@ -281,14 +282,15 @@ public final class ScatterRound {
             attempt.operation,
             tracker.getMinStateVersion(),
             chooser.createProof(peer, indices));
-    peer.callPeer(
-        services.lane(),
-        task,
-        request,
-        timeoutNanos,
-        Callback.createCallback(
-            response -> handleResponse(attempt, response),
-            failure -> failAttempt(attempt, failure.getFailure())));
+    attempt.call =
+        peer.callPeer(
+            services.lane(),
+            task,
+            request,
+            timeoutNanos,
+            Callback.createCallback(
+                response -> handleResponse(attempt, response),
+                failure -> failAttempt(attempt, failure.getFailure())));
   }
 
   private static List<IndexShards> groupByIndex(List<ShardProgress> shards) {
@@ -374,9 +376,12 @@ public final class ScatterRound {
     long nowNanos = scheduler.getNanos();
     for (Attempt attempt : tracker.listInFlightAttempts()) {
       task.getTrace().recordWait(attempt.peer.getNode(), nowNanos - attempt.sendNanos);
+      Rpc.CallHandle call = requireNonNull(attempt.call);
       if (!chooser.canRespond(attempt.peer)) {
-        failAttempt(attempt, SearchFailures.createNoCopy("the node left the cluster"));
+        failAttempt(
+            attempt, call.explainLoss(SearchFailures.createNoCopy("the node left the cluster")));
       } else if (!attempt.isStalled()
+          && !call.isAllocating()
           && services
               .hedgePolicy()
               .tryStartHedge(attempt.peer, attempt.sendNanos, plan.deadlineNanos(), nowNanos)) {

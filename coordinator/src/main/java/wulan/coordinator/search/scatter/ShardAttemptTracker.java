@@ -21,6 +21,7 @@ import wulan.runtime.FailureKind;
 import wulan.runtime.Invariants;
 import wulan.runtime.WulanException;
 import wulan.runtime.memory.ResponseBudget;
+import wulan.runtime.network.Rpc;
 
 /**
  * Accounts for the shards of one round while several requests for a shard can be in flight. A
@@ -37,6 +38,10 @@ final class ShardAttemptTracker {
     final List<ShardProgress> shards;
     final ShardsOperation operation;
     final long sendNanos;
+
+    /** Null until the request is sent. */
+    Rpc.@Nullable CallHandle call;
+
     private boolean stalled;
     private long latencyNanos;
 

@@ -9,7 +9,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +52,7 @@ import wulan.runtime.disk.NodeFormat;
 import wulan.runtime.memory.MemoryBudgets;
 import wulan.runtime.memory.ResponseBudget;
 import wulan.runtime.network.Lane;
+import wulan.runtime.network.Rpc;
 import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
@@ -129,8 +129,8 @@ public final class ShardSearchService {
     lane.rpc()
         .registerAbortableHandler(
             ShardsRequest.class,
-            (sender, request, isAborted, reply) ->
-                new Execution(sender, request, isAborted, reply).startExecution());
+            (sender, request, call, reply) ->
+                new Execution(sender, request, call, reply).startExecution());
     lane.rpc().registerAbortableHandler(FetchRequest.class, this::fetchHits);
     lane.rpc().registerAbortableHandler(FetchTopHits.class, this::fetchTopHits);
     lane.rpc()
@@ -200,7 +200,7 @@ public final class ShardSearchService {
   private void fetchHits(
       NodeIdentity sender,
       FetchRequest request,
-      BooleanSupplier isAborted,
+      Rpc.RunningCall call,
       Callback<FetchResponse> reply) {
     PendingFetches.Entry entry = pendingFetches.takeEntry(request.fetchId(), false);
     List<Hit> hits = Arrays.stream(request.ranks()).mapToObj(entry.hits()::get).toList();
@@ -209,7 +209,7 @@ public final class ShardSearchService {
         entry,
         hits.size(),
         request.timeoutNanos(),
-        isAborted,
+        call,
         reply,
         checkDeadline -> searcher.fetchHits(entry.request(), entry.shards(), hits, checkDeadline));
   }
@@ -217,7 +217,7 @@ public final class ShardSearchService {
   private void fetchTopHits(
       NodeIdentity sender,
       FetchTopHits request,
-      BooleanSupplier isAborted,
+      Rpc.RunningCall call,
       Callback<FetchResponse> reply) {
     PendingFetches.Entry entry = pendingFetches.takeEntry(request.fetchId(), true);
     runFetch(
@@ -225,7 +225,7 @@ public final class ShardSearchService {
         entry,
         request.hits().size(),
         request.timeoutNanos(),
-        isAborted,
+        call,
         reply,
         checkDeadline ->
             searcher.fetchTopHits(entry.request(), entry.shards(), request.hits(), checkDeadline));
@@ -237,7 +237,7 @@ public final class ShardSearchService {
       PendingFetches.Entry entry,
       int hitCount,
       long timeoutNanos,
-      BooleanSupplier isAborted,
+      Rpc.RunningCall call,
       Callback<FetchResponse> reply,
       Fetcher fetcher) {
     ShardsWork work =
@@ -246,8 +246,9 @@ public final class ShardSearchService {
             memory,
             queue,
             entry.shards().getFirst().id().index(),
-            isAborted,
+            call,
             scheduler.getNanos() + timeoutNanos);
+    work.setUsageListener(call::reportHeapUsage);
     work.setLatestShards(entry.shards());
     work.setShort(hitCount <= MAX_SHORT_FETCH_COUNT);
     ResponseBudget budget = work.getBudget();
@@ -283,14 +284,15 @@ public final class ShardSearchService {
     Execution(
         NodeIdentity sender,
         ShardsRequest request,
-        BooleanSupplier isAborted,
+        Rpc.RunningCall call,
         Callback<ShardsResponse> reply) {
       this.request = request;
       this.firstIndex = request.indices().getFirst().index();
       this.local = sender.bootId() == identity.bootId();
       this.work =
           new ShardsWork(
-              scheduler, memory, queue, firstIndex, isAborted, startNanos + request.timeoutNanos());
+              scheduler, memory, queue, firstIndex, call, startNanos + request.timeoutNanos());
+      work.setUsageListener(call::reportHeapUsage);
       this.reply = work.getBudget().closeAfterReply(lane, sender.address(), reply);
       this.failures = work.getFailures();
     }

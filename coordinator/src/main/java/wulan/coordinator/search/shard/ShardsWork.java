@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.coordinator.search.SearchFailures;
@@ -19,6 +20,8 @@ import wulan.runtime.IndexUuid;
 import wulan.runtime.Limit;
 import wulan.runtime.Nanos;
 import wulan.runtime.WulanException;
+import wulan.runtime.memory.HeapGuard;
+import wulan.runtime.memory.HeapUsage;
 import wulan.runtime.memory.MemoryBudgets;
 import wulan.runtime.memory.ResponseBudget;
 import wulan.runtime.task.BlockingExecutor;
@@ -54,6 +57,7 @@ public final class ShardsWork {
   private final long pinningEndNanos;
   private volatile boolean isShort;
   private volatile boolean rejected;
+  private volatile Consumer<HeapUsage> usageListener = _ -> {};
   private volatile List<Shard> latestShards = List.of();
 
   /** The tasks count toward the queue of {@code index}. */
@@ -88,6 +92,11 @@ public final class ShardsWork {
   /** Sets whether the tasks are expected to be short; see {@link SearchQueue#submitTask}. */
   void setShort(boolean newIsShort) {
     isShort = newIsShort;
+  }
+
+  /** Sets what receives the allocations of the tasks; see {@link HeapGuard#runTask}. */
+  void setUsageListener(Consumer<HeapUsage> listener) {
+    usageListener = listener;
   }
 
   MemoryBudgets getMemory() {
@@ -127,7 +136,7 @@ public final class ShardsWork {
           long startNanos = scheduler.getNanos();
           queueNanos.accumulateAndGet(startNanos - submitNanos, Math::max);
           try {
-            return task.runTask();
+            return memory.guard.runTask(usageListener, task::runTask);
           } finally {
             runNanos.addAndGet(scheduler.getNanos() - startNanos);
           }
@@ -151,6 +160,7 @@ public final class ShardsWork {
           "the search keeps outdated segments on the heap while this node exceeds "
               + Limit.RESERVED_MEMORY);
     }
+    memory.guard.checkTask();
     long waitNanos = queue.yieldThread();
     if (waitNanos > 0) {
       runNanos.addAndGet(-waitNanos);
