@@ -1,5 +1,7 @@
 package wulan.repository;
 
+import software.amazon.awssdk.profiles.ProfileFileLocation;
+import java.util.function.Supplier;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.io.IOException;
@@ -155,7 +157,7 @@ public final class BlobStores implements BlobStore.Factory {
     String basePath =
         Objects.requireNonNullElse(settings.getString("base_path"), "").replaceAll("^/+|/+$", "");
     return new S3BlobStore(
-        clients.get(client),
+        readCredentialsFile(client.profile, () -> clients.get(client)),
         requireSetting(definition, "bucket"),
         basePath.isEmpty() ? "" : basePath + "/");
   }
@@ -178,13 +180,31 @@ public final class BlobStores implements BlobStore.Factory {
             ? DefaultCredentialsProvider.builder().build()
             : ProfileCredentialsProvider.create(settings.profile);
     return S3BlobStore.createClientBuilder()
-        .credentialsProvider(credentials)
+        .credentialsProvider(
+            () -> readCredentialsFile(settings.profile, credentials::resolveCredentials))
         .region(Region.of(settings.region))
         .endpointOverride(settings.endpoint)
         .forcePathStyle(settings.pathStyle)
         .overrideConfiguration(
             configuration -> configuration.apiCallAttemptTimeout(ATTEMPT_TIMEOUT))
         .build();
+  }
+
+  /** Runs {@code reader}, for which the SDK reports a malformed file as it would a defect. */
+  private static <T> T readCredentialsFile(String profile, Supplier<T> reader) {
+    try {
+      return reader.get();
+    } catch (IllegalArgumentException | IllegalStateException | NullPointerException exception) {
+      throw new WulanException(
+          500,
+          BackupFailures.REPOSITORY,
+          "cannot read the profile [%s] of the credentials file %s or of %s, which must be UTF-8 without a byte order mark: %s"
+              .formatted(
+                  profile,
+                  ProfileFileLocation.credentialsFilePath(),
+                  ProfileFileLocation.configurationFilePath(),
+                  exception.getMessage()));
+    }
   }
 
   private static String requireSetting(RepositoryDefinition definition, String key) {

@@ -129,6 +129,8 @@ public final class DefinitionLimits {
     }
     if (definition.path("type").asText().startsWith("simple_pattern")) {
       Regexps.compilePattern(options.getString("pattern", ""));
+    } else if (definition.path("type").asText().equals("stemmer_override")) {
+      Stemmers.checkOverrideRules(options);
     }
     long pairCount = SynonymRules.countPairs(options);
     if (pairCount > MAX_SYNONYM_PAIR_COUNT) {

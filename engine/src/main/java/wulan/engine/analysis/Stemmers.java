@@ -86,6 +86,20 @@ final class Stemmers {
     return input -> new SnowballFilter(input, stemmerName);
   }
 
+  /**
+   * Refuses a new rule with a no-break space around a word. Existing indices have that space in
+   * their terms, so it cannot be ignored.
+   */
+  static void checkOverrideRules(ComponentOptions options) {
+    for (String rule : options.getRequiredRules("rules")) {
+      for (String word : rule.split("=>|,", -1)) {
+        if (!ListLines.stripSpaces(word).equals(word.strip())) {
+          throw options.createError("the rule [" + rule + "] has a no-break space around a word");
+        }
+      }
+    }
+  }
+
   static UnaryOperator<TokenStream> createStemmerOverride(ComponentOptions options) {
     StemmerOverrideFilter.Builder builder = new StemmerOverrideFilter.Builder(false);
     for (String rule : options.getRequiredRules("rules")) {

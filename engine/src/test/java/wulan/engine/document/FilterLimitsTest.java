@@ -187,6 +187,14 @@ class FilterLimitsTest {
     assertThat(listIndexedTerms(index, "{'title':'b'}")).containsExactly("b");
   }
 
+  @Test
+  void refusesANoBreakSpaceInAnOverrideRuleUnlessItIsStored() {
+    IndexMetadata index = createFilterIndex("keyword", "stemmer_override", "rules':'mice =>\u00a0mouse");
+
+    assertRefusal(() -> validator.findPreparation(index, true), "[mice =>\u00a0mouse] has a no-break space");
+    assertThat(listIndexedTerms(index, "{'title':'mice'}")).containsExactly("\u00a0mouse");
+  }
+
   /** {@code option} is empty, or a key and a value without their outer quotes. */
   private static IndexMetadata createFilterIndex(String tokenizer, String type, String option) {
     return createIndex(

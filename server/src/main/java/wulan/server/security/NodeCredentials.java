@@ -73,9 +73,6 @@ public final class NodeCredentials implements ChannelSecurity {
       attemptedTexts = texts;
       Contents loaded = loadContents();
       checkHandshake(loaded);
-      if (!loaded.adminSecretHash().matches("\\p{XDigit}{64}")) {
-        throw new IOException(SecurityDirectory.ADMIN_HASH + " holds no SHA-256 hash");
-      }
       // A file that has changed during the load is loaded at the next call.
       if (directory.readTexts().equals(texts)) {
         contents = loaded;

@@ -1,5 +1,8 @@
 package wulan.server.security;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.util.Locale;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -34,6 +37,9 @@ public record SecurityDirectory(Path path) {
 
   private static final List<String> FILE_NAMES =
       List.of(CA_CERTIFICATE, NODE_CERTIFICATE, NODE_KEY, ADMIN_HASH);
+
+  private static final Pattern HASH_LINE =
+      Pattern.compile("\\uFEFF?\\s*+(\\p{XDigit}{64})(?: .*+)?\\s*+");
 
   public Path getCaCertificate() {
     return path.resolve(CA_CERTIFICATE);
@@ -87,8 +93,15 @@ public record SecurityDirectory(Path path) {
     return texts;
   }
 
+  /** The file can have a byte order mark of UTF-8, and can be a line of {@code sha256sum}. */
   public String readAdminSecretHash() throws IOException {
-    return Files.readString(path.resolve(ADMIN_HASH)).strip();
+    Path file = path.resolve(ADMIN_HASH);
+    Matcher line = HASH_LINE.matcher(new String(Files.readAllBytes(file), StandardCharsets.UTF_8));
+    if (!line.matches()) {
+      throw new IOException(
+          file + " must hold the 64 hexadecimal digits of a SHA-256 hash, in ASCII or UTF-8");
+    }
+    return line.group(1).toLowerCase(Locale.ROOT);
   }
 
   /** Clients get the JDK's TLS, which the JDK's own updates keep secure. */

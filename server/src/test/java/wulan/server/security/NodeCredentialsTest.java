@@ -1,5 +1,8 @@
 package wulan.server.security;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.nio.charset.StandardCharsets;
+import java.util.Locale;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -63,6 +66,21 @@ class NodeCredentialsTest {
       assertThat(reloadExpiry()).as(name).isEqualTo(firstExpiry);
     }
     assertThat(credentials.getAdminSecretHash()).isEqualTo(hash);
+  }
+
+  @Test
+  void readsTheHashAsEditorsSaveItOrNamesItsFile() throws IOException {
+    String hash = credentials.getAdminSecretHash();
+    SecurityDirectory installed = new SecurityDirectory(installedDirectory);
+    Path file = installedDirectory.resolve("admin.sha256");
+    for (String text : List.of("\uFEFF" + hash + "\r\n", hash + "  -\n", hash.toUpperCase(Locale.ROOT))) {
+      Files.writeString(file, text);
+      assertThat(new NodeCredentials(installed).getAdminSecretHash()).isEqualTo(hash);
+    }
+    for (byte[] content : List.of(new byte[0], hash.getBytes(StandardCharsets.UTF_16))) {
+      Files.write(file, content);
+      assertThatThrownBy(() -> new NodeCredentials(installed)).hasMessageContaining(file.toString());
+    }
   }
 
   private Instant reloadExpiry() {
