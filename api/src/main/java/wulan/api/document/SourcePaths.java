@@ -3,7 +3,9 @@ package wulan.api.document;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
+import wulan.runtime.ExactJson;
 
 /** Finds values in a parsed source, whether it nests objects or uses dotted keys. */
 public final class SourcePaths {
@@ -30,7 +32,7 @@ public final class SourcePaths {
     for (String path : paths) {
       for (JsonNode value : findValues(source, path)) {
         if (value.isValueNode() && !value.isNull()) {
-          texts.add(value.asText());
+          texts.add(Objects.requireNonNullElseGet(ExactJson.findLiteral(value), value::asText));
         }
       }
     }

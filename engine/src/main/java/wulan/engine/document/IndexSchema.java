@@ -2,6 +2,7 @@ package wulan.engine.document;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -237,6 +238,21 @@ public class IndexSchema {
     return matches;
   }
 
+  /**
+   * Returns the part of a {@code search_as_you_type} field whose terms have {@code wordCount}
+   * words, or null if it has none or {@code field} is no part of such a field.
+   */
+  public @Nullable SchemaField findShingleField(SchemaField field, int wordCount) {
+    SchemaField base =
+        field.getMapping().findParameter(ImplicitFields.SHINGLE_SIZE) == null
+            ? field
+            : requireNonNull(fields.get(field.getMapping().getParentPath()));
+    if (base.getMapping().findVariant() != TypeVariant.SEARCH_AS_YOU_TYPE) {
+      return null;
+    }
+    return wordCount == 1 ? base : fields.get(base.getPath() + "._" + wordCount + "gram");
+  }
+
   public boolean hasNestedFields() {
     return nestedFields;
   }
@@ -260,9 +276,16 @@ public class IndexSchema {
     return indexSort;
   }
 
-  /** Throws a 400 if a write of {@code source} as a new document would be refused. */
-  public void checkNewSource(String id, byte[] source) {
-    new SourceValidator(this, id, source, () -> null).validateSource();
+  /**
+   * Throws a 400 if a write of {@code source} as a new document would be refused. Returns a schema
+   * that gives this one's fields the values of that write: with the source's new fields, if they
+   * copy their values.
+   */
+  public IndexSchema checkNewSource(String id, byte[] source) {
+    JsonNode patch = new SourceValidator(this, id, source, () -> null).validateSource();
+    return patch == null || patch.findValue("copy_to") == null
+        ? this
+        : new IndexSchema(mapping.mergePatch(patch), settings, analyzers);
   }
 
   /**

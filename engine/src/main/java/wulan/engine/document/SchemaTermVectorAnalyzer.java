@@ -16,7 +16,6 @@ import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import wulan.api.search.ValueOrder;
 import wulan.engine.analysis.NamedAnalyzer;
 import wulan.engineapi.document.TermVectorAnalyzer;
-import wulan.runtime.Json;
 import wulan.runtime.WulanException;
 import wulan.runtime.regex.StepBudget;
 import wulan.state.index.IndexMetadata;
@@ -44,7 +43,7 @@ public record SchemaTermVectorAnalyzer(IndexSchemas schemas) implements TermVect
         }
       }
     }
-    JsonNode json = Json.parseJson(source);
+    JsonNode json = SourceJson.parseWithNumberText(source);
     SortedMap<String, TermVector> vectors = new TreeMap<>();
     int tokenCount = 0;
     for (SchemaField field : fieldsByPath.values()) {

@@ -15,6 +15,7 @@ import wulan.api.document.JsonCursor;
 import wulan.runtime.Json;
 import wulan.state.mapping.FieldNames;
 import wulan.state.mapping.FieldType;
+import wulan.state.mapping.TypeVariant;
 
 /**
  * Applies a partial update by copying byte ranges, so that numbers keep their spelling. The mapping
@@ -104,9 +105,13 @@ final class SourceMerger {
         : parent;
   }
 
-  /** An object that is one value, such as a point, is replaced by one in another notation. */
+  /**
+   * An object that is one value, such as a point, is replaced by one in another notation. A saved
+   * search is always replaced.
+   */
   private boolean isMergeable(@Nullable SchemaField field, int sourceOffset, Member update) {
     return partial[update.valueStart()] == '{'
+        && (field == null || field.getMapping().findVariant() != TypeVariant.PERCOLATOR)
         && (field == null
             || field.getType().isContainer()
             || field.findKeyedField() != null

@@ -1,5 +1,7 @@
 package wulan.engine.field;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -12,6 +14,7 @@ import wulan.engine.document.ValueParser;
 import wulan.engine.percolate.SavedQuery;
 import wulan.engine.percolate.SavedQueryFields;
 import wulan.runtime.Json;
+import wulan.runtime.NumberLiteralNode;
 import wulan.state.mapping.DateFormat;
 
 /** Handles {@code percolator}, whose one value is a saved search. */
@@ -41,7 +44,7 @@ final class PercolatorHandler extends FieldHandler {
         SavedQuery.parseValue(
             parser.currentToken().isScalarValue()
                 ? Json.MAPPER.nullNode()
-                : VALUE_READER.readTree(parser));
+                : requireNonNull(NumberLiteralNode.readTree(VALUE_READER, parser)));
     values.countSingleValue(field, saved.getByteCount());
     if (document == null) {
       SavedQueryFields.checkQuery(saved, values.getSchema());

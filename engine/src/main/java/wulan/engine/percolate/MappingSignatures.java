@@ -111,10 +111,15 @@ final class MappingSignatures {
    */
   <T> T recordDependencies(Set<BytesRef> terms, Function<IndexSchema, T> compiler) {
     Set<String> names = new HashSet<>();
-    T result =
-        ScopedValue.where(LOOKUP_LISTENER, names::add).call(() -> compiler.apply(observedSchema));
+    T result = recordLookups(names, compiler);
     names.forEach(name -> terms.add(findTerm(name)));
     return result;
+  }
+
+  /** Runs {@code compiler} on a schema, and adds each name that it looks up to {@code names}. */
+  <T> T recordLookups(Set<String> names, Function<IndexSchema, T> compiler) {
+    return ScopedValue.where(LOOKUP_LISTENER, names::add)
+        .call(() -> compiler.apply(observedSchema));
   }
 
   /** Returns the term of a saved search that any change of the mapping or settings can affect. */

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.lucene.document.Document;
 import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.SortedSetDocValues;
@@ -39,7 +40,7 @@ import wulan.engine.query.QueryCompiler;
 import wulan.engine.search.HeapDocuments;
 import wulan.engine.store.MetaFields;
 import wulan.engineapi.store.Operation;
-import wulan.runtime.Json;
+import wulan.runtime.ExactJson;
 import wulan.runtime.WulanException;
 import wulan.runtime.memory.TaskMemory;
 import wulan.state.mapping.TypeVariant;
@@ -94,8 +95,8 @@ public final class PercolateQuery extends IdentityQuery {
 
   private List<Document> parseDocument(JsonNode source) {
     Cancellation.getCurrent().checkNow();
-    byte[] json = Json.toBytes(source);
-    schema.checkNewSource(DOCUMENT_ID, json);
+    byte[] json = ExactJson.encodeTree(source);
+    IndexSchema sourceSchema = schema.checkNewSource(DOCUMENT_ID, json);
     Operation operation =
         new Operation(
             1,
@@ -104,13 +105,27 @@ public final class PercolateQuery extends IdentityQuery {
             null,
             1,
             json,
-            schema.getMapping().version(),
+            sourceSchema.getMapping().version(),
             Operation.NO_EXTERNAL_VERSION,
             0);
-    TaskMemory.reserveBytes(schema.estimateIndexingBytes(operation));
-    List<Document> block = schema.parseDocument(operation);
+    TaskMemory.reserveBytes(sourceSchema.estimateIndexingBytes(operation));
+    List<Document> block = sourceSchema.parseDocument(operation);
+    if (sourceSchema != schema) {
+      block.replaceAll(document -> removeNewFields(document, sourceSchema));
+    }
     MetaFields.addFields(block, operation);
     return block;
+  }
+
+  /** Saved searches are compiled for the index's mapping, so they ignore every other field. */
+  private Document removeNewFields(Document document, IndexSchema sourceSchema) {
+    Document mapped = new Document();
+    for (IndexableField field : document) {
+      if (schema.findField(field.name()) != null || sourceSchema.findField(field.name()) == null) {
+        mapped.add(field);
+      }
+    }
+    return mapped;
   }
 
   Percolate getRequest() {

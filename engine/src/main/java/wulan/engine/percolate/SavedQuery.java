@@ -2,16 +2,16 @@ package wulan.engine.percolate;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Collection;
-import java.util.List;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import wulan.api.query.MatchOptions;
 import wulan.api.query.Query;
 import wulan.dsl.query.QueryParser;
 import wulan.engine.document.IndexSchema;
-import wulan.runtime.Json;
+import wulan.runtime.ExactJson;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.RecordTrees;
+import wulan.state.index.IndexSettings;
 
 /** The value of a {@code percolator} field, as JSON and parsed. */
 public final class SavedQuery {
@@ -20,7 +20,7 @@ public final class SavedQuery {
 
   SavedQuery(byte[] json) {
     this.json = json;
-    query = QueryParser.parseAcceptedQuery(Json.parseJson(json));
+    query = QueryParser.parseAcceptedQuery(ExactJson.parseTree(json));
   }
 
   /** Throws a 400 unless {@code value} is a query whose result one document determines. */
@@ -28,7 +28,7 @@ public final class SavedQuery {
     if (!value.isObject()) {
       throw WulanException.createIllegalArgument("a [percolator] field needs one query object");
     }
-    SavedQuery saved = new SavedQuery(Json.toBytes(value));
+    SavedQuery saved = new SavedQuery(ExactJson.encodeTree(value));
     RecordTrees.containsRecord(
         saved.query,
         part -> {
@@ -61,19 +61,41 @@ public final class SavedQuery {
     return query;
   }
 
-  /** Throws a 400 if a clause names an unmapped field, which no document could match. */
-  void checkFields(IndexSchema schema) {
-    RecordTrees.containsRecord(
+  /**
+   * Throws a 400 if one of {@code names}, which the compilation of the query has looked up, is an
+   * unmapped or a metadata field. A percolated document has no true value in it.
+   */
+  void checkFields(Collection<String> names, IndexSchema schema) {
+    for (String name : names) {
+      if (!Wildcards.isPattern(name)
+          && schema.findField(name) == null
+          && !isImplied(name, schema)) {
+        throw WulanException.createIllegalArgument(
+            "No field mapping can be found for the field with name [" + name + "]");
+      }
+    }
+  }
+
+  /**
+   * Returns whether the name is a default field, or a field with a suffix that it need not have.
+   */
+  private boolean isImplied(String name, IndexSchema schema) {
+    boolean isDefaultField =
+        IndexSettings.DEFAULT_FIELD.getValue(schema.getSettings()).stream()
+            .anyMatch(entry -> entry.split("\\^", 2)[0].equals(name));
+    return RecordTrees.containsRecord(
         query,
-        part -> {
-          for (String name : listFieldNames(part)) {
-            if (!Wildcards.isPattern(name) && schema.findField(name) == null) {
-              throw WulanException.createIllegalArgument(
-                  "No field mapping can be found for the field with name [" + name + "]");
-            }
-          }
-          return false;
-        });
+        part ->
+            switch (part) {
+              case Query.MultiMatch match -> isDefaultField && match.fields().isEmpty();
+              case Query.QueryString text -> hasSuffix(name, text.quoteFieldSuffix());
+              case Query.SimpleQueryString text -> hasSuffix(name, text.quoteFieldSuffix());
+              default -> false;
+            });
+  }
+
+  private static boolean hasSuffix(String name, @Nullable String suffix) {
+    return suffix != null && !suffix.isEmpty() && name.endsWith(suffix);
   }
 
   /** Returns whether the compiled query depends on a setting that none of its fields selects. */
@@ -87,20 +109,5 @@ public final class SavedQuery {
               case Query.QueryString queryString -> queryString.quoteAnalyzer() != null;
               default -> false;
             });
-  }
-
-  private static Collection<String> listFieldNames(Record part) {
-    return switch (part) {
-      case Query.Term term -> List.of(term.field());
-      case Query.Terms terms -> List.of(terms.field());
-      case Query.Range range -> List.of(range.field());
-      case Query.Prefix prefix -> List.of(prefix.field());
-      case Query.Wildcard wildcard -> List.of(wildcard.field());
-      case Query.Regexp regexp -> List.of(regexp.field());
-      case Query.Fuzzy fuzzy -> List.of(fuzzy.field());
-      case Query.Match match -> List.of(match.field());
-      case Query.MultiMatch match -> match.fields().keySet();
-      default -> Set.of();
-    };
   }
 }

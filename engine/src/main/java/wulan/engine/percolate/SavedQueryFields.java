@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import org.apache.lucene.document.Document;
 import org.apache.lucene.document.Field;
 import org.apache.lucene.document.SortedNumericDocValuesField;
@@ -31,8 +32,14 @@ public record SavedQueryFields(String path) {
   /** Throws a 400 unless {@code saved} can be compiled for {@code schema}. */
   public static void checkQuery(SavedQuery saved, IndexSchema schema) {
     QueryParser.parseQuery(Json.parseJson(saved.getJson())); // Applies the limits of a request.
-    saved.checkFields(schema);
-    QueryCompiler.createForSavedQuery(schema, 0).compileQuery(saved.getQuery());
+    Set<String> names = new TreeSet<>();
+    MappingSignatures.getSignatures(schema)
+        .recordLookups(
+            names,
+            observedSchema ->
+                QueryCompiler.createForSavedQuery(observedSchema, 0)
+                    .compileQuery(saved.getQuery()));
+    saved.checkFields(names, schema);
   }
 
   /**

@@ -174,14 +174,14 @@ final class Compilation {
       case Exists exists -> compileExists(exists.field());
       case Range range when range.lower() == null && range.upper() == null ->
           compileExists(range.field());
-      case Range range when range.field().equals(MetaFields.SEQ_NO) -> {
+      case Range range
+          when range.field().equals(MetaFields.SEQ_NO) && isMetaField(range.field()) -> {
         countLeaf();
         yield MetaFieldQueries.createSeqNoRangeQuery(range);
       }
       case Range range ->
           compileLeaf(range.field(), field -> values.createRangeQuery(field, range));
-      case Prefix prefix ->
-          compileLeaf(prefix.field(), field -> patterns.createPrefixQuery(field, prefix));
+      case Prefix prefix -> compileLeaf(prefix.field(), field -> compilePrefix(field, prefix));
       case Wildcard wildcard ->
           compileLeaf(wildcard.field(), field -> patterns.createWildcardQuery(field, wildcard));
       case Regexp regexp ->
@@ -213,6 +213,21 @@ final class Compilation {
     };
   }
 
+  /** Looks the name up, because the schema of a saved search records every field that it names. */
+  private boolean isMetaField(String path) {
+    return MetaFieldQueries.isMetaField(path) && schema.findField(path) == null;
+  }
+
+  /**
+   * Returns {@code query} on {@code field} for the current nesting level. Every document has the
+   * value of a {@code constant_keyword}, but only top-level documents index it.
+   */
+  Query adaptToLevel(SchemaField field, Query query) {
+    return nestedPath != null && field.getMapping().findConstant() != null
+        ? new ToChildBlockJoinQuery(query, NestedDocuments.getLevelBits(null))
+        : query;
+  }
+
   /** Returns the field at {@code path}, or null if it is unmapped or an object. */
   @Nullable SchemaField findLeafField(String path) {
     SchemaField field = schema.findField(path);
@@ -233,28 +248,47 @@ final class Compilation {
 
   Query compileExists(String pattern) {
     countLeaf();
-    if (MetaFieldQueries.isMetaField(pattern)) {
+    if (isMetaField(pattern)) {
       return MetaFieldQueries.createExistsQuery(pattern);
     }
     String leafPattern = pattern;
     if (!Wildcards.isPattern(pattern)) {
       SchemaField field = schema.findField(pattern);
       if (field == null || !field.getType().isContainer()) {
-        return field == null ? MATCH_NONE : new ConstantScoreQuery(field.createExistsQuery());
+        return field == null
+            ? MATCH_NONE
+            : new ConstantScoreQuery(adaptToLevel(field, field.createExistsQuery()));
       }
       leafPattern = pattern + ".*";
     }
     BooleanQuery.Builder anyField = new BooleanQuery.Builder();
     schema
         .findFields(leafPattern)
-        .forEach(field -> anyField.add(field.createExistsQuery(), Occur.SHOULD));
+        .forEach(
+            field -> anyField.add(adaptToLevel(field, field.createExistsQuery()), Occur.SHOULD));
     return new ConstantScoreQuery(anyField.build());
   }
 
   private Query compileLeaf(String path, Function<SchemaField, Query> factory) {
     countLeaf();
     SchemaField field = findLeafField(path);
-    return field == null ? MATCH_NONE : factory.apply(field);
+    return field == null ? MATCH_NONE : adaptToLevel(field, factory.apply(field));
+  }
+
+  /**
+   * A prefix on any part of a {@code search_as_you_type} field matches at each word of the text, so
+   * it also reads the field whose terms have as many words as it has.
+   */
+  Query compilePrefix(SchemaField field, Prefix prefix) {
+    Query query = patterns.createPrefixQuery(field, prefix);
+    SchemaField sibling =
+        schema.findShingleField(
+            field, 1 + (int) prefix.value().chars().filter(character -> character == ' ').count());
+    if (sibling == null || sibling.getPath().equals(field.getPath())) {
+      return query;
+    }
+    countLeaf();
+    return new DisjunctionMaxQuery(List.of(query, patterns.createPrefixQuery(sibling, prefix)), 0);
   }
 
   private Query compileTerm(Term term) {
@@ -280,7 +314,7 @@ final class Compilation {
               + "], set by the [index.max_terms_count] index level setting.");
     } else if (terms.isEmpty()) {
       return MATCH_NONE;
-    } else if (MetaFieldQueries.isMetaField(path)) {
+    } else if (isMetaField(path)) {
       countLeaf();
       Query query = MetaFieldQueries.createTermsQuery(compiler, path, terms);
       // A nested document has the ID of its top-level document.
@@ -306,7 +340,7 @@ final class Compilation {
     if (query == null) {
       return options.matchesAllWithoutTerms() ? MATCH_ALL : MATCH_NONE;
     }
-    return minimumShouldMatch.applyToText(query, options.minimumShouldMatch());
+    return adaptToLevel(field, minimumShouldMatch.applyToText(query, options.minimumShouldMatch()));
   }
 
   private Query compileBool(Bool bool) {

@@ -63,7 +63,10 @@ final class CrossFieldMatch extends FieldMatch {
         Query query =
             createLeniently(
                 lenient,
-                () -> compilation.values.createTermQuery(boosted.field(), value.utf8ToString()));
+                () ->
+                    compilation.adaptToLevel(
+                        boosted.field(),
+                        compilation.values.createTermQuery(boosted.field(), value.utf8ToString())));
         if (query instanceof org.apache.lucene.search.TermQuery termQuery) {
           terms.add(new CrossFieldTermQuery.BoostedTerm(termQuery.getTerm(), boosted.boost()));
         } else {

@@ -79,9 +79,7 @@ class FieldMatch {
    */
   final @Nullable Query findAnalyzedPrefixQuery(String text, @Nullable String rewrite) {
     Analyzer analyzer = selectAnalyzer(compilation, field, options.analyzer(), false);
-    TokenGraph graph =
-        TokenGraph.analyzeText(
-            analyzer, field.getIndexAnalyzer().analyzer(), field.getPath(), text);
+    TokenGraph graph = analyzeText(analyzer, text, false);
     if (graph.getTermsByPosition().isEmpty()) {
       return null;
     }
@@ -149,9 +147,7 @@ class FieldMatch {
               + field.getMapping().getTypeName()
               + "]");
     }
-    TokenGraph graph =
-        TokenGraph.analyzePhrase(
-            analyzer, field.getIndexAnalyzer().analyzer(), field.getPath(), text);
+    TokenGraph graph = analyzeText(analyzer, text, true);
     NavigableMap<Integer, List<BytesRef>> termsByPosition = graph.getTermsByPosition();
     if (termsByPosition.isEmpty()) {
       return null;
@@ -180,6 +176,20 @@ class FieldMatch {
     compilation.countLeaf();
     return new DisjunctionMaxQuery(
         List.of(phrase, Phrases.createPhraseQuery(field, alternative, slop, expansionCount)), 0);
+  }
+
+  /** A text that exceeds a limit of analysis is an error even if the query is lenient. */
+  private TokenGraph analyzeText(Analyzer analyzer, String text, boolean isPhrase) {
+    Analyzer indexAnalyzer = field.getIndexAnalyzer().analyzer();
+    try {
+      return isPhrase
+          ? TokenGraph.analyzePhrase(analyzer, indexAnalyzer, field.getPath(), text)
+          : TokenGraph.analyzeText(analyzer, indexAnalyzer, field.getPath(), text);
+    } catch (WulanException exception) {
+      throw QueryCompiler.isInvalidQuery(exception)
+          ? new PatternLimitException(exception.getFailure().reason())
+          : exception;
+    }
   }
 
   /** Returns null if the query for {@code graph} needs no comparison with its own text. */
@@ -223,9 +233,7 @@ class FieldMatch {
   }
 
   private @Nullable Query findBooleanQuery(Analyzer analyzer, String text, boolean endsWithPrefix) {
-    TokenGraph graph =
-        TokenGraph.analyzeText(
-            analyzer, field.getIndexAnalyzer().analyzer(), field.getPath(), text);
+    TokenGraph graph = analyzeText(analyzer, text, false);
     NavigableMap<Integer, List<BytesRef>> termsByPosition = graph.getTermsByPosition();
     if (termsByPosition.isEmpty()) {
       return null;

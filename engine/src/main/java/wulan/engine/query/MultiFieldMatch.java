@@ -110,7 +110,11 @@ final class MultiFieldMatch {
       if (query != null) {
         query = compilation.minimumShouldMatch.applyToText(query, minimumShouldMatch);
         disjuncts.add(
-            group.size() == 1 ? Compilation.applyBoost(query, group.getFirst().boost()) : query);
+            group.size() == 1
+                ? Compilation.applyBoost(
+                    compilation.adaptToLevel(group.getFirst().field(), query),
+                    group.getFirst().boost())
+                : query);
       } else if (options.matchesAllWithoutTerms()) {
         disjuncts.add(
             Compilation.applyBoost(
@@ -128,7 +132,9 @@ final class MultiFieldMatch {
       compilation.countLeaf();
       Query query = FieldMatch.createLeniently(lenient, () -> factory.apply(boosted.field()));
       if (query != null) {
-        disjuncts.add(Compilation.applyBoost(query, boosted.boost()));
+        disjuncts.add(
+            Compilation.applyBoost(
+                compilation.adaptToLevel(boosted.field(), query), boosted.boost()));
       }
     }
     return combineDisjuncts(disjuncts, tieBreaker);

@@ -1,8 +1,8 @@
 package wulan.engine.query;
 
 /**
- * A valid pattern exceeds a limit. Unlike a value of the wrong type, {@code lenient} does not
- * ignore it.
+ * A valid pattern or text exceeds a limit. Unlike a value of the wrong type, {@code lenient} does
+ * not ignore it.
  */
 final class PatternLimitException extends RuntimeException {
   private static final long serialVersionUID = 1;

@@ -221,7 +221,7 @@ final class PatternQueries {
 
   static void checkNotKeyed(SchemaField field, String queryType) {
     if (!field.getTermPrefix().isEmpty()) {
-      throw WulanException.createIllegalArgument(
+      throw new PatternLimitException(
           "a [%s] query cannot name a key of the [flat_object] field [%s]"
               .formatted(queryType, field.getMapping().getParentPath()));
     }

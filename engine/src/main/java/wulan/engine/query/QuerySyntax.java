@@ -65,7 +65,6 @@ final class QuerySyntax {
           .findAnalyzedPrefixQuery(text, rewrite);
     }
     String prefix = normalizeTerm(compilation, field, options, text);
-    return compilation.patterns.createPrefixQuery(
-        field, new Prefix(field.getPath(), prefix, false, rewrite));
+    return compilation.compilePrefix(field, new Prefix(field.getPath(), prefix, false, rewrite));
   }
 }

@@ -89,6 +89,24 @@ public final class SharedFuzzyQuery extends FuzzyQuery {
 
   @Override
   protected TermsEnum getTermsEnum(Terms terms, AttributeSource attributes) throws IOException {
+    // Only a rewrite that selects the top terms has this attribute, and it clamps their boosts.
+    if (attributes.hasAttribute(MaxNonCompetitiveBoostAttribute.class)) {
+      return openSimilarTerms(terms, attributes);
+    }
+    return new FilterLeafReader.FilterTermsEnum(openSimilarTerms(terms, attributes)) {
+      private final BoostAttribute boost = attributes().addAttribute(BoostAttribute.class);
+
+      /** The similarity of a short term can be negative, which a {@code BoostQuery} refuses. */
+      @Override
+      public @Nullable BytesRef next() throws IOException {
+        BytesRef term = in.next();
+        boost.setBoost(Math.max(0, boost.getBoost()));
+        return term;
+      }
+    };
+  }
+
+  private TermsEnum openSimilarTerms(Terms terms, AttributeSource attributes) throws IOException {
     List<FuzzyMatcher.Match> matches = findSimilarTerms(terms);
     if (matches != null) {
       return new MatchEnum(terms.iterator(), matches);

@@ -2,6 +2,7 @@ package wulan.engine.query;
 
 import java.io.IOException;
 import java.util.Collection;
+import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MultiTermQuery;
@@ -11,6 +12,7 @@ import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.search.Weight;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.automaton.Automata;
 
 /**
  * The rewritten form of a pattern or a set of terms with a constant score. Unlike Lucene's, it
@@ -32,7 +34,19 @@ public final class TermUnionQuery extends Query {
   }
 
   public static Query createSetQuery(String field, Collection<BytesRef> terms) {
-    return new TermInSetQuery(REWRITE, field, terms);
+    if (terms.stream().allMatch(term -> term.length <= Automata.MAX_STRING_UNION_TERM_LENGTH)) {
+      return new TermInSetQuery(REWRITE, field, terms);
+    }
+    return new TermInSetQuery(REWRITE, field, terms) {
+      /** Lucene describes the set by an automaton, which it cannot build for such a long term. */
+      @Override
+      public void visit(QueryVisitor visitor) {
+        if (visitor.acceptField(field)) {
+          visitor.consumeTerms(
+              this, terms.stream().map(term -> new Term(field, term)).toArray(Term[]::new));
+        }
+      }
+    };
   }
 
   public MultiTermQuery getQuery() {

@@ -189,9 +189,11 @@ class FilterLimitsTest {
 
   @Test
   void refusesANoBreakSpaceInAnOverrideRuleUnlessItIsStored() {
-    IndexMetadata index = createFilterIndex("keyword", "stemmer_override", "rules':'mice =>\u00a0mouse");
+    IndexMetadata index =
+        createFilterIndex("keyword", "stemmer_override", "rules':'mice =>\u00a0mouse");
 
-    assertRefusal(() -> validator.findPreparation(index, true), "[mice =>\u00a0mouse] has a no-break space");
+    assertRefusal(
+        () -> validator.findPreparation(index, true), "[mice =>\u00a0mouse] has a no-break space");
     assertThat(listIndexedTerms(index, "{'title':'mice'}")).containsExactly("\u00a0mouse");
   }
 

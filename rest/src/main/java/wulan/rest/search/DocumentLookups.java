@@ -30,7 +30,7 @@ import wulan.rest.http.Access;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.runtime.Callback;
-import wulan.runtime.Json;
+import wulan.runtime.ExactJson;
 import wulan.runtime.Limit;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
@@ -380,7 +380,7 @@ record DocumentLookups(DocumentCoordinator coordinator, SearchCoordinator search
             SourceFilter.parseMappingFilter(
                     requireNonNull(outcome.index()).mapping().findSourceFilter())
                 .filterSource(requireNonNull(outcome.document().source()));
-        valueCount += lookup.filler().applyAsLong(Json.parseJson(source));
+        valueCount += lookup.filler().applyAsLong(ExactJson.parseTree(source));
         if (valueCount > MAX_VALUE_COUNT) {
           throw WulanException.createIllegalArgument(
               "the document lookups of a request can return at most "

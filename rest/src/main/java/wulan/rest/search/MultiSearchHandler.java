@@ -1,6 +1,7 @@
 package wulan.rest.search;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -68,7 +69,13 @@ final class MultiSearchHandler implements RestHandler {
     List<JsonNode> lines = parseLines(request.getBody());
     List<RestRequest> headers = new ArrayList<>();
     List<DocumentLookups.Search> searches = new ArrayList<>();
+    String pipelineName = request.getString("search_pipeline");
     for (int i = 0; i + 1 < lines.size(); i += 2) {
+      if (pipelineName != null
+          && lines.get(i + 1) instanceof ObjectNode body
+          && !body.hasNonNull("search_pipeline")) {
+        body.put("search_pipeline", pipelineName);
+      }
       RestRequest header = applyHeader(request, lines.get(i));
       headers.add(header);
       searches.add(new DocumentLookups.Search(lines.get(i + 1), header));

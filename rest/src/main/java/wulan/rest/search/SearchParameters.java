@@ -206,7 +206,6 @@ public final class SearchParameters {
     request.getBoolean("request_cache", true);
     request.getBoolean("ccs_minimize_roundtrips", true);
     request.markReadIfEqual("phase_took", "false");
-    request.markReadIfEqual("search_pipeline", "_none");
     checkMinimum(request, "batched_reduce_size", "batchedReduceSize", 2);
     checkMinimum(request, "max_concurrent_shard_requests", "maxConcurrentShardRequests", 1);
     checkMinimum(request, "pre_filter_shard_size", "preFilterShardSize", 1);

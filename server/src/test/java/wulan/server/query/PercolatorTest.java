@@ -115,8 +115,8 @@ class PercolatorTest {
         "fields",
         "'title':{'type':'text'},'body':{'type':'text'},'name':{'type':'alias','path':'title'}",
         "{'multi_match':{'query':'red','fields':['*']}}",
-        "{'query_string':{'query':'color:red','default_field':'title'}}",
-        "{'exists':{'field':'color'}}",
+        "{'query_string':{'query':'red','default_field':'col*'}}",
+        "{'exists':{'field':'col*'}}",
         "{'match':{'name':'blue'}}");
     sendOk("PUT", "/fields/_settings", "{'index.query.default_field':'title'}");
     sendOk("PUT", "/fields/_doc/4?refresh", "{'query':{'multi_match':{'query':'green'}}}");
@@ -203,6 +203,92 @@ class PercolatorTest {
         "PUT",
         "/refused/_mapping",
         "{'properties':{'parts':{'type':'nested','properties':{'query':{'type':'percolator'}}}}}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'query_string':{'query':'title:bike AND NOT status:sold'}}",
+        "{'query_string':{'query':'title:bike AND NOT _id:7'}}",
+        "{'query_string':{'query':'_seq_no:[1 TO 5]'}}",
+        "{'query_string':{'query':'_exists_:_routing'}}",
+        "{'simple_query_string':{'query':'sold','fields':['status']}}",
+        "{'bool':{'must_not':{'exists':{'field':'status'}}}}",
+        "{'nested':{'path':'offers','ignore_unmapped':true,'query':{'match_all':{}}}}",
+        "{'script':{'script':'doc[`_index`].value == `a`'}}",
+        "{'script':{'script':'doc[`status`].size() == 0'}}"
+      })
+  void refusesEveryReferenceToAnUnmappedOrMetadataField(String query) {
+    String index = "names" + Integer.toHexString(query.hashCode());
+    createIndex(
+        index,
+        "'title':{'type':'text'}",
+        "{'query_string':{'query':'title:(red bike) OR *:*','quote_field_suffix':'.exact'}}");
+    String source = ("{'query':" + query + "}").replace('\'', '"').replace('`', '\'');
+
+    TestCluster.Response response = cluster.sendRequest("PUT", "/" + index + "/_doc/1", source);
+
+    assertThat(response.status()).isEqualTo(400);
+    assertThat(response.body()).contains("No field mapping can be found");
+  }
+
+  @Test
+  void keepsTheDigitsOfNumbers() {
+    createIndex(
+        "digits",
+        "'size':{'type':'keyword'},'serial':{'type':'long'}",
+        "{'term':{'size':'1.50'}}",
+        "{'query_string':{'query':1.50,'default_field':'size'}}",
+        "{'term':{'serial':9007199254740993}}",
+        "{'term':{'size':'1.5'}}");
+    String listing = "{'size':1.50,'serial':9007199254740993.0}";
+    sendOk("PUT", "/digits/_doc/listing?refresh", listing);
+    String search =
+        "{'sort':'_id','query':{'percolate':{'field':'query','index':'digits','id':'listing'}}}";
+
+    assertThat(percolate("digits", listing)).containsExactly("0", "1", "2");
+    assertThat(sendOk("POST", "/digits/_search", search).findValuesAsText("_id"))
+        .containsExactly("0", "1", "2");
+    assertThat(
+            sendOk("GET", "/digits/_termvectors/listing?fields=size", "")
+                .at("/term_vectors/size/terms")
+                .fieldNames())
+        .toIterable()
+        .containsExactly("1.50");
+  }
+
+  @Test
+  void appliesTheCopyOfADynamicTemplate() {
+    createIndex(
+        "copied",
+        "'all':{'type':'text'}",
+        "{'match':{'all':'leather'}}",
+        "{'bool':{'must_not':{'match':{'all':'leather'}}}}");
+    sendOk(
+        "PUT",
+        "/copied/_mapping",
+        "{'dynamic_templates':[{'t':{'path_match':'specs.*','mapping':{'type':'keyword','copy_to':'all'}}}]}");
+
+    assertThat(percolate("copied", "{'specs':{'material':'leather'},'note':'new','price':1}"))
+        .containsExactly("0");
+  }
+
+  @Test
+  void replacesASavedSearchInAPartialUpdate() {
+    createIndex(
+        "edited",
+        "'code':{'type':'keyword'},'price':{'type':'long'}",
+        "{'bool':{'filter':{'range':{'price':{'lte':5}}},'must_not':{'term':{'code':'"
+            + "x".repeat(20_000)
+            + "'}}}}");
+    sendOk("POST", "/edited/_flush", "");
+    String query = "{'bool':{'filter':{'range':{'price':{'gte':9}}}}}";
+
+    sendOk("POST", "/edited/_update/0?refresh", "{'doc':{'query':" + query + "}}");
+
+    assertThat(sendOk("GET", "/edited/_source/0", "").get("query"))
+        .hasToString(query.replace('\'', '"'));
+    assertThat(percolate("edited", "{'price':10}")).containsExactly("0");
   }
 
   /** A saved search can have a script, which could fail every search of the alias. */

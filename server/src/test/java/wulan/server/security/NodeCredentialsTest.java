@@ -1,17 +1,17 @@
 package wulan.server.security;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.nio.charset.StandardCharsets;
-import java.util.Locale;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Locale;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -73,13 +73,15 @@ class NodeCredentialsTest {
     String hash = credentials.getAdminSecretHash();
     SecurityDirectory installed = new SecurityDirectory(installedDirectory);
     Path file = installedDirectory.resolve("admin.sha256");
-    for (String text : List.of("\uFEFF" + hash + "\r\n", hash + "  -\n", hash.toUpperCase(Locale.ROOT))) {
+    for (String text :
+        List.of("\uFEFF" + hash + "\r\n", hash + "  -\n", hash.toUpperCase(Locale.ROOT))) {
       Files.writeString(file, text);
       assertThat(new NodeCredentials(installed).getAdminSecretHash()).isEqualTo(hash);
     }
     for (byte[] content : List.of(new byte[0], hash.getBytes(StandardCharsets.UTF_16))) {
       Files.write(file, content);
-      assertThatThrownBy(() -> new NodeCredentials(installed)).hasMessageContaining(file.toString());
+      assertThatThrownBy(() -> new NodeCredentials(installed))
+          .hasMessageContaining(file.toString());
     }
   }
 

@@ -41,6 +41,11 @@ public record FieldMapping(
     return TypeVariant.findByName(findString("type"));
   }
 
+  /** Returns the value that every document has in a {@code constant_keyword}, or null. */
+  public @Nullable String findConstant() {
+    return findVariant() == TypeVariant.CONSTANT_KEYWORD ? findString("value") : null;
+  }
+
   public SortedMap<String, JsonNode> getParameters() {
     return revisions.getLast().parameters();
   }

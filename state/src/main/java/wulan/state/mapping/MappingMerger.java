@@ -60,6 +60,7 @@ final class MappingMerger {
     }
     Mapping merged = new Mapping(nextVersion, root, Collections.unmodifiableSortedMap(fields));
     fields.values().forEach(field -> checkReferences(merged, field));
+    fields.values().forEach(field -> checkNewCopyTargets(merged, field));
     return merged;
   }
 
@@ -341,6 +342,34 @@ final class MappingMerger {
 
   private static String describeValue(@Nullable JsonNode value) {
     return value == null ? "default" : value.isValueNode() ? value.asText() : value.toString();
+  }
+
+  /** Refuses a copy into a key of a {@code flat_object}, unless {@link #base} already has it. */
+  private void checkNewCopyTargets(Mapping mapping, FieldMapping field) {
+    FieldMapping previous = base.getField(field.path());
+    for (String targetPath : field.getList("copy_to")) {
+      if (isKeyOfFlatObject(mapping, targetPath)
+          && !(previous != null
+              && previous.getList("copy_to").contains(targetPath)
+              && isKeyOfFlatObject(base, targetPath))) {
+        throw WulanException.createIllegalArgument(
+            "Invalid [copy_to] from [%s] to [%s]: the target is inside a [flat_object] field"
+                .formatted(field.path(), targetPath));
+      }
+    }
+  }
+
+  private static boolean isKeyOfFlatObject(Mapping mapping, String path) {
+    for (int end = path.indexOf('.'); end > 0; end = path.indexOf('.', end + 1)) {
+      FieldMapping parent = mapping.getField(path.substring(0, end));
+      if (parent != null && parent.type() == FieldType.ALIAS) {
+        parent = mapping.getField(Objects.requireNonNull(parent.findString("path")));
+      }
+      if (parent != null && parent.findVariant() == TypeVariant.FLAT_OBJECT) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static void checkReferences(Mapping mapping, FieldMapping field) {

@@ -121,6 +121,11 @@ public final class ValueReader implements TermsSelection.KeyOrder {
     readsIds = isId && usage != Usage.PRESENCE;
     boolean isMetaField = isId || (script == null && source.field().equals("_index"));
     Object missing = isMetaField ? context.compiler.getIndexName() : source.missing();
+    if (field != null
+        && context.compiler.getSchema().hasNestedFields()
+        && field.getMapping().findConstant() instanceof String constant) {
+      missing = constant; // Nested documents have the value without indexing it.
+    }
     Kind kind =
         script != null
             ? ScriptValues.resolveKind(mappedField, source, usage)
