@@ -20,7 +20,9 @@ import wulan.coordinator.search.protocol.ContextMessages;
 import wulan.coordinator.search.routing.Preference;
 import wulan.runtime.Json;
 import wulan.runtime.Nanos;
+import wulan.runtime.NodeRuntime;
 import wulan.runtime.WulanException;
+import wulan.runtime.network.Lane;
 import wulan.state.index.IndexOptions;
 
 /** One response describes one set of documents, under a mapping that has all their fields. */
@@ -45,6 +47,37 @@ class SearchConsistencyTest {
     cluster.nodes.getFirst().alignedStore = new Object();
 
     searchesAllShardsWithAMappingThatIsAppliedBetweenTheirReaders();
+  }
+
+  @Test
+  void keepsAMappingInAPointInTimeThatIsAppliedBeforeItsReadersAreReplaced() {
+    Node node = cluster.nodes.getFirst();
+    node.acquisitionListener =
+        () -> {
+          node.machine.setPoolStalled(NodeRuntime.Pool.SEARCH, true);
+          node.acquisitionListener = () -> {};
+          node.runtime
+              .getLane(Lane.Kind.DATA)
+              .scheduler()
+              .scheduleTask(
+                  Nanos.ofMillis(1),
+                  () -> {
+                    cluster.addField("color");
+                    node.machine.setPoolStalled(NodeRuntime.Pool.SEARCH, false);
+                  });
+        };
+    ContextMessages.ContextInfo context =
+        node.callCoordinator(
+            (coordinator, callback) ->
+                coordinator.openPointInTime(
+                    SearchScope.createScope(List.of()), Nanos.ofSeconds(60), callback));
+
+    node.<SearchResponse>callCoordinator(
+        (coordinator, callback) ->
+            coordinator.searchPointInTime(
+                context.id(), Nanos.ofSeconds(60), createPageRequest(5), () -> false, callback));
+
+    assertThat(node.mappingVersions).containsOnly(1L);
   }
 
   @Test

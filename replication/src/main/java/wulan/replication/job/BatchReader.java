@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.SourceFilter;
@@ -35,6 +36,7 @@ final class BatchReader {
   private static final int OMITTED_DIVISOR = 16;
 
   private final ShardStore store;
+  private final Supplier<IndexMetadata> latestIndex;
   private final IndexMetadata index;
   private final ScanRequest request;
   private final long lastSeqNo;
@@ -46,13 +48,14 @@ final class BatchReader {
   /** {@code lastSeqNo} was the end of the log before this call. */
   BatchReader(
       ShardStore store,
-      IndexMetadata index,
+      Supplier<IndexMetadata> latestIndex,
       ScanRequest request,
       long lastSeqNo,
       FilterCompiler filters,
       LongSupplier wallClock) {
     this.store = store;
-    this.index = index;
+    this.latestIndex = latestIndex;
+    index = latestIndex.get();
     this.request = request;
     this.lastSeqNo = lastSeqNo;
     this.filters = filters;
@@ -196,8 +199,8 @@ final class BatchReader {
   }
 
   /**
-   * The {@code now} of {@code filter} must follow the write that it evaluates, so it is read again
-   * for a write after {@link #lastSeqNo}.
+   * The mapping and the {@code now} of {@code filter} must follow the write that it evaluates, so
+   * they are read again for a write after {@link #lastSeqNo}.
    */
   private boolean matchesFilter(@Nullable WriteFilter filter, Operation document) {
     if (filter == null) {
@@ -205,7 +208,8 @@ final class BatchReader {
     }
     if (matcher == null || document.seqNo() > lastSeqNo) {
       matcher =
-          filters.compileFilter(index, new WriteFilter(filter.query(), wallClock.getAsLong()));
+          filters.compileFilter(
+              latestIndex.get(), new WriteFilter(filter.query(), wallClock.getAsLong()));
     }
     return matcher.matchesDocument(document);
   }

@@ -13,7 +13,6 @@ import wulan.replication.store.StoreDriver;
 import wulan.runtime.Callback;
 import wulan.runtime.Unit;
 import wulan.runtime.memory.ResponseBudget;
-import wulan.state.index.IndexMetadata;
 
 /** Serves the reads of jobs on one primary. Data loop only. */
 public record ShardScanner(ReplicationContext context, ReplicationGroup group, StoreDriver store) {
@@ -31,7 +30,6 @@ public record ShardScanner(ReplicationContext context, ReplicationGroup group, S
         deadlineNanos,
         callback.onResult(
             _ -> {
-              IndexMetadata index = store.getIndex();
               long lastSeqNo = group.log.getLastSeqNo();
               store.runTask(
                   context.writeExecutor,
@@ -39,7 +37,7 @@ public record ShardScanner(ReplicationContext context, ReplicationGroup group, S
                     ScanResponse response =
                         new BatchReader(
                                 shardStore,
-                                index,
+                                store::getIndex,
                                 request,
                                 lastSeqNo,
                                 context.filters,

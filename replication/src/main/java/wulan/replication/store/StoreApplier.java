@@ -65,7 +65,7 @@ public final class StoreApplier {
   private final ReplicationContext context;
   private final ShardLog log;
   private final Owner owner;
-  private IndexMetadata index;
+  private volatile IndexMetadata index;
 
   /** 0 if searches see every acknowledged write, and -1 if only requests refresh the store. */
   private long refreshIntervalNanos;

@@ -113,6 +113,7 @@ public final class StoreDriver implements StoreApplier.Owner {
     return unflushedBytes + committingBytes;
   }
 
+  /** Returns metadata that has every field of the documents in the store. Thread-safe. */
   public IndexMetadata getIndex() {
     return applier.getIndex();
   }

@@ -10,6 +10,9 @@ import wulan.state.index.IndexMetadata;
 public final class TermFilterCompiler implements FilterCompiler {
   @Override
   public Matcher compileFilter(IndexMetadata index, WriteFilter filter) {
+    if (filter.query() instanceof Query.Exists exists) {
+      return _ -> index.mapping().getField(exists.field()) != null;
+    }
     Query.Term term = (Query.Term) filter.query();
     return document ->
         Json.parseJson(document.source()).path(term.field()).asText().equals(term.value());

@@ -429,6 +429,8 @@ public final class ShardSearchService {
     }
 
     private void openContext(OpenContext open) {
+      // The long-lived readers are later than the acquired ones, and can have further fields.
+      ShardAcquisition.applyMetadata(shards, clusterView.view().getState());
       try {
         contexts.openContext(open.contextId(), shards, open.keepAliveNanos());
       } catch (WulanException failure) {
