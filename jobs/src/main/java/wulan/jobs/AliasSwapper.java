@@ -180,9 +180,10 @@ final class AliasSwapper {
 
   /** A reindex from the source would go on copying an index that gets no more edits. */
   private @Nullable Job findUserOfSource(ClusterState state) {
-    Job writer = state.jobs().findWriter(swap.source());
-    return writer != null
-        ? writer
+    Job user = state.jobs().findUser(swap.source());
+    // A job that began in format version 4 names its sources only in its definition.
+    return user != null
+        ? user
         : state.jobs().running().values().stream()
             .filter(other -> other.header().swap() == null)
             .filter(

@@ -17,6 +17,7 @@ import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 import wulan.runtime.network.Message;
 import wulan.state.ClusterState;
+import wulan.state.index.Alias;
 import wulan.state.index.IndexState;
 import wulan.state.shard.ShardRouting;
 
@@ -32,6 +33,7 @@ import wulan.state.shard.ShardRouting;
  *     cluster had format version 2
  * @param copyRules null for a write by query, and for a reindex that was planned in format version
  *     3, which ends with a 409
+ * @param destinationAlias the alias that a reindex writes to, as it was in the plan, or null
  */
 @TypeId(7360)
 public record DocumentJob(
@@ -43,7 +45,8 @@ public record DocumentJob(
     long totalCount,
     long nowMillis,
     @Since(value = 3, droppable = true) Map<IndexUuid, Long> historySums,
-    @Since(4) @Nullable CopyRules copyRules)
+    @Since(4) @Nullable CopyRules copyRules,
+    @Since(value = 5, droppable = true) @Nullable Alias destinationAlias)
     implements Message {
   /**
    * A part of one source shard, whose documents are written one batch after another. Streams run

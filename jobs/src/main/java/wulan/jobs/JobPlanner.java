@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ import wulan.api.search.HitsRequest;
 import wulan.api.search.SearchBody;
 import wulan.api.write.CopyRules;
 import wulan.api.write.WriteFilter;
+import wulan.coordinator.document.ExcludedValues;
 import wulan.coordinator.search.SearchRequest;
 import wulan.coordinator.search.SearchedShard;
 import wulan.coordinator.search.routing.Preference;
@@ -33,6 +35,7 @@ import wulan.runtime.Unit;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
+import wulan.state.index.Alias;
 import wulan.state.index.DocumentRouting;
 import wulan.state.index.IndexBlock;
 import wulan.state.index.IndexMetadata;
@@ -63,7 +66,11 @@ final class JobPlanner {
   private final Map<ShardId, Long> startSeqNos = new HashMap<>();
 
   private JobParameters parameters;
+  private @Nullable Alias destinationAlias;
   private long matchCount;
+
+  /** Whether a search of the plan has resolved the names to other shards than {@link #sources}. */
+  private boolean outdated;
 
   /** The definition that {@code callback} gets has no streams if there is nothing to do. */
   JobPlanner(
@@ -109,6 +116,9 @@ final class JobPlanner {
       resolvedIndices.add(shard.index().uuid());
       if (shard.aliasFilter() != null) {
         aliasFilters.put(shard.index().uuid(), shard.aliasFilter());
+      }
+      if (parameters.action() instanceof JobAction.Copy || parameters.action().script() != null) {
+        ExcludedValues.authorizeAccess(authorization, shard.index());
       }
       int maxBatchSize = IndexSettings.MAX_RESULT_WINDOW.getValue(shard.index().settings());
       if (parameters.batchSize() > maxBatchSize) {
@@ -205,7 +215,9 @@ final class JobPlanner {
               for (Hit hit : hits) {
                 HitContent content = requireNonNull(hit.content());
                 IndexMetadata index = indices.get(content.index());
-                if (index != null) {
+                if (index == null) {
+                  outdated = true;
+                } else {
                   int number =
                       DocumentRouting.computeShardNumber(
                           index, requireNonNullElse(content.routing(), content.id()));
@@ -289,6 +301,7 @@ final class JobPlanner {
                   if (target == null) {
                     throw IndexResolver.createIndexNotFound(copy.destination());
                   }
+                  destinationAlias = target.index().metadata().aliases().get(copy.destination());
                   if (target.routing() != null) {
                     parameters = parameters.withAction(copy.withRouting("=" + target.routing()));
                   }
@@ -332,6 +345,7 @@ final class JobPlanner {
               + mirror.destination()
               + "] first");
     }
+    DroppedFields.checkAliases(source, mirror.sourceFilter(), context.searches()::parseAliasFilter);
     List<ShardId> sourceShards = ShardCalls.listShards(state, source.uuid());
     sources.clear();
     aliasFilters.clear();
@@ -344,11 +358,44 @@ final class JobPlanner {
         });
   }
 
-  /** The client's credential can have been deleted while the plan waited for shards. */
+  /** Each search has resolved the names again, so an alias that has changed needs a new plan. */
   private void completePlan(@Nullable IndexUuid destination, boolean hasWork) {
     if (destination != null) {
       resolvedIndices.add(destination);
     }
+    if (parameters.action() instanceof JobAction.Mirror) {
+      awaitAuthorization(destination, hasWork); // The master checks its alias.
+      return;
+    }
+    context
+        .searches()
+        .resolveShards(
+            parameters.scope(),
+            continueWith(
+                shards -> {
+                  if (outdated
+                      || !sources.keySet().containsAll(quotas.keySet())
+                      || !selectsSources(shards)) {
+                    planAgain();
+                  } else {
+                    awaitAuthorization(destination, hasWork);
+                  }
+                }));
+  }
+
+  /** Returns whether {@code shards} include every source, with its planned filter. */
+  private boolean selectsSources(List<SearchedShard> shards) {
+    return sources.size()
+        == shards.stream()
+            .filter(shard -> sources.containsKey(new ShardId(shard.index().uuid(), shard.number())))
+            .filter(
+                shard ->
+                    Objects.equals(shard.aliasFilter(), aliasFilters.get(shard.index().uuid())))
+            .count();
+  }
+
+  /** The client's credential can have been deleted while the plan waited for shards. */
+  private void awaitAuthorization(@Nullable IndexUuid destination, boolean hasWork) {
     if (authorization.isCurrent()) {
       createPlan(destination, hasWork);
     } else {
@@ -363,9 +410,11 @@ final class JobPlanner {
     authorization.repeatChecks();
     // The search that counted the matches has resolved the names again.
     resolvedIndices.forEach(context::requireIndex);
-    if (hasWork && !checkWritable(destination)) {
+    if (sources.values().stream().anyMatch(this::isNewlyReplaced)) {
       planAgain();
       return;
+    } else if (hasWork) {
+      checkWritable(destination);
     }
     List<JobStream> streams = new ArrayList<>();
     int partCount = hasWork ? computePartCount() : 0;
@@ -391,24 +440,24 @@ final class JobPlanner {
             Math.min(matchCount, parameters.maxDocumentCount()),
             context.scheduler().getWallMillis(),
             DocumentJob.readHistorySums(context.clusterView().getState(), streams, destination),
-            createCopyRules()));
+            createCopyRules(),
+            destinationAlias));
   }
 
-  /** Throws the block of a written index, or returns false if a swap has just replaced one. */
-  private boolean checkWritable(@Nullable IndexUuid destination) {
+  /** Throws the block of a written index. */
+  private void checkWritable(@Nullable IndexUuid destination) {
     for (IndexMetadata planned :
         destination == null ? sources.values() : List.of(context.requireIndex(destination))) {
-      IndexMetadata index = context.requireIndex(planned.uuid());
-      if (IndexSwap.hasPhase(index, IndexSwap.Phase.REPLACED)
-          && !IndexSwap.hasPhase(planned, IndexSwap.Phase.REPLACED)) {
-        return false;
-      }
-      Failure block = IndexBlock.findWriteBlock(index);
+      Failure block = IndexBlock.findWriteBlock(context.requireIndex(planned.uuid()));
       if (block != null) {
         throw block.toException();
       }
     }
-    return true;
+  }
+
+  private boolean isNewlyReplaced(IndexMetadata planned) {
+    return IndexSwap.hasPhase(context.requireIndex(planned.uuid()), IndexSwap.Phase.REPLACED)
+        && !IndexSwap.hasPhase(planned, IndexSwap.Phase.REPLACED);
   }
 
   /** The searches run on other nodes, so "local" has to become this node's ID. */

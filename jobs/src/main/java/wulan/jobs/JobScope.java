@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -18,6 +19,7 @@ import wulan.runtime.ShardId;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
+import wulan.state.index.Alias;
 import wulan.state.index.DocumentRouting;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexOptions;
@@ -42,6 +44,21 @@ record JobScope(DocumentJob job, Function<JsonNode, Query> filterParser) {
           "illegal_state_exception",
           "alias [%s] was removed from [%s], or has another write index, while the job wrote to it; start the job again"
               .formatted(copy.destination(), destination.metadata().name()));
+    }
+    Alias planned = job.destinationAlias();
+    Alias current =
+        planned == null || destination == null
+            ? null
+            : destination.metadata().aliases().get(planned.name());
+    if (planned != null
+        && current != null
+        && !(Objects.equals(planned.indexRouting(), current.indexRouting())
+            && Objects.equals(planned.filter(), current.filter()))) {
+      throw new WulanException(
+          409,
+          "illegal_state_exception",
+          "alias [%s] has another filter or routing than when the job started; start the job again"
+              .formatted(planned.name()));
     }
   }
 

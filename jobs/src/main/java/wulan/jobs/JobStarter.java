@@ -12,15 +12,18 @@ import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.FailureKind;
 import wulan.runtime.Ids;
+import wulan.runtime.IndexUuid;
 import wulan.runtime.Nanos;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.EncodedMessage;
 import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.RecordCodec;
+import wulan.runtime.codec.RecordTrees;
 import wulan.state.ClusterState;
 import wulan.state.Credential;
 import wulan.state.MasterClient;
 import wulan.state.index.IndexResolver;
+import wulan.state.job.IndexSwap;
 import wulan.state.job.Job;
 import wulan.state.job.JobRequest;
 
@@ -196,7 +199,25 @@ record JobStarter(JobContext context, OutcomeWaiters waiters) {
                 definition.streams().getFirst().shardId().index(),
                 requireNonNull(definition.destination()))
             : null,
-        credential);
+        credential,
+        definition == null ? List.of() : listReadIndices(definition),
+        definition == null
+            ? 0
+            : RecordTrees.estimateBytes(List.of(parameters, definition.aliasFilters())));
+  }
+
+  /**
+   * The plan has just checked that each source which is replaced now was so when it was resolved.
+   */
+  private List<IndexUuid> listReadIndices(DocumentJob definition) {
+    return definition.parameters().action() instanceof JobAction.Copy
+        ? definition.streams().stream()
+            .map(stream -> stream.shardId().index())
+            .distinct()
+            .filter(
+                uuid -> !IndexSwap.hasPhase(context.requireIndex(uuid), IndexSwap.Phase.REPLACED))
+            .toList()
+        : List.of();
   }
 
   /** The plan has just checked the client's secret. The master refuses an outdated result. */

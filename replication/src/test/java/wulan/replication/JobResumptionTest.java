@@ -132,7 +132,9 @@ class JobResumptionTest {
             true,
             List.of(INDEX.uuid()),
             null,
-            null);
+            null,
+            List.of(),
+            0);
     builder.applyChange(new StateChange.PutJob(new Job(header, null, null, 1, 1, false, null)));
     return builder.getState();
   }

@@ -88,7 +88,9 @@ class RemovedCopyTest {
             true,
             List.of(SHARD.index()),
             null,
-            null);
+            null,
+            List.of(),
+            0);
     fixture.master.commitBatch(
         builder ->
             builder.applyChange(

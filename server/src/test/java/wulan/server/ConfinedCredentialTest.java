@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.server.launcher.NodeClient;
 
 /**
@@ -104,6 +106,74 @@ class ConfinedCredentialTest extends SecureClusterFixture {
 
     assertThat(response.required("timed_out").asBoolean()).isFalse();
     assertThat(response.at("/hits/hits/0/sort/0").asInt()).isOne();
+  }
+
+  @Test
+  void revealsExcludedSourceValuesOnlyToAnAdministrator() throws Exception {
+    startCluster(1);
+    sendRequest(
+        adminCredential,
+        "PUT",
+        "/listings",
+        "{\"mappings\":{\"_source\":{\"excludes\":[\"phone\"]}}}");
+    sendRequest(adminCredential, "PUT", "/listings/_doc/1?refresh", "{\"phone\":\"0812\"}");
+    String writer = createCredential("writer", "{\"write\":[\"*\"]}");
+    String owner = createCredential("owner", "{\"admin\":[\"listings\"],\"write\":[\"copy\"]}");
+    String script = "{\"script\":\"ctx._source.note = ctx._source.phone\"}";
+
+    for (List<String> request :
+        List.of(
+            List.of("/listings/_update/1", script),
+            List.of("/listings/_update_by_query", script),
+            List.of(
+                "/_reindex",
+                "{\"source\":{\"index\":\"listings\"},\"dest\":{\"index\":\"copy\"}}"))) {
+      assertThat(sendRequest(writer, "POST", request.getFirst(), request.getLast()).status())
+          .as("%s", request)
+          .isEqualTo(403);
+      assertThat(sendRequest(owner, "POST", request.getFirst(), request.getLast()).status())
+          .as("%s", request)
+          .isEqualTo(200);
+    }
+    assertThat(sendRequest(writer, "POST", "/listings/_update/1", "{\"doc\":{\"a\":1}}").status())
+        .isEqualTo(200);
+  }
+
+  /** The hits of the alias are the first and the last document of the shard. */
+  @Test
+  @ExpectedToFail(
+      value = "Sequence and document numbers count the excluded documents.",
+      withExceptions = AssertionError.class)
+  void revealsNoCountOfExcludedDocuments() throws Exception {
+    startCluster(1);
+    String key = createCredential("seller", "{\"read\":[\"seller-*\"]}");
+    List<String> numbers = new ArrayList<>();
+    for (int excludedCount : List.of(1, 3)) {
+      String index = "/listings-" + excludedCount;
+      sendRequest(
+          adminCredential,
+          "PUT",
+          index,
+          "{\"settings\":{\"number_of_shards\":1},\"aliases\":{\"seller-%d\":{\"filter\":{\"term\":{\"own\":true}}}}}"
+              .formatted(excludedCount));
+      for (int id = 0; id <= excludedCount + 1; id++) {
+        sendRequest(
+            adminCredential,
+            "PUT",
+            index + "/_doc/" + id + "?refresh",
+            "{\"own\":" + (id == 0 || id > excludedCount) + "}");
+      }
+      JsonNode response =
+          sendRequest(
+                  key,
+                  "POST",
+                  "/seller-" + excludedCount + "/_search",
+                  "{\"sort\":\"_doc\",\"seq_no_primary_term\":true}")
+              .body();
+      numbers.add(response.findValues("sort") + " " + response.findValues("_seq_no"));
+    }
+
+    assertThat(numbers.getLast()).isEqualTo(numbers.getFirst());
   }
 
   @Test

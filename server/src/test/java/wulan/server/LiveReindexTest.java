@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import wulan.runtime.IndexUuid;
 import wulan.state.index.DocumentRouting;
@@ -238,6 +239,55 @@ class LiveReindexTest {
     cluster.sendExpecting(
         200, "PUT", "/ships-1/_mapping", "{'properties':{'hidden':{'type':'long'}}}");
     swapAlias(200, "ships", "");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      value = {
+        "text;{'term':{'seller.status':'SOLD'}};{};has the type [text]",
+        "unmapped;{'query_string':{'query':'seller.status:SOLD'}};{'dynamic':false};is not mapped",
+        "nested;{'exists':{'field':'seller'}};{'properties':{'seller':{'type':'nested','properties':{'status':{'type':'keyword'}}}}};nesting level",
+        "normalized;{'multi_match':{'query':'SOLD'}};{'properties':{'seller.status':{'type':'keyword','normalizer':'lowercase'}}};other parameters",
+        "unrelated;{'query_string':{'query':'+price:[1 TO 2] AND NOT price:3'}};{};"
+      })
+  void refusesASwapThatWouldChangeAFieldOfAFilter(
+      String name, String filter, String mapping, String expectedReason) {
+    String alias = "fields-" + name;
+    createListingWithFilter(alias, filter, mapping);
+
+    JsonNode response = swapAlias(expectedReason == null ? 200 : 400, alias, "");
+
+    assertThat(response.toString())
+        .contains(expectedReason == null ? "\"alias_swapped\":true" : expectedReason);
+  }
+
+  @Test
+  void refusesASwapThatWouldDropAFieldOfAFilter() {
+    createListingWithFilter("dropping", "{'term':{'seller.status':'SOLD'}}", "{}");
+    String body =
+        "{'source':{'index':'dropping','_source':['price']},'dest':{'index':'dropping-2'},'swap_alias':'dropping'}";
+
+    assertThat(cluster.sendExpecting(400, "POST", "/_reindex", body).toString())
+        .contains("[source._source] omits");
+  }
+
+  private static void createListingWithFilter(
+      String alias, String filter, String destinationMapping) {
+    createIndices(alias, 1, "{'mappings':" + destinationMapping + "}");
+    cluster.sendExpecting(
+        200,
+        "PUT",
+        "/" + alias + "-1/_mapping",
+        "{'properties':{'seller.status':{'type':'keyword'}}}");
+    cluster.sendExpecting(
+        201, "PUT", "/" + alias + "/_doc/1", "{'seller':{'status':'SOLD'},'price':1}");
+    cluster.sendExpecting(
+        200,
+        "PUT",
+        "/%1$s-1/_alias/%1$s-public".formatted(alias),
+        "{'filter':{'bool':{'must_not':" + filter + "}}}");
   }
 
   @Test

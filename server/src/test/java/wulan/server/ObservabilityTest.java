@@ -215,6 +215,18 @@ class ObservabilityTest {
           .contains("match_all")
           .doesNotContain("title", "081234", "085678");
 
+      cluster.sendExpecting(
+          200,
+          "POST",
+          "/cars/_search",
+          """
+          {'script_fields':{'08111':{'script':{'source':'1','params':{'08222':1}}}},
+           'suggest':{'08333':{'text':'a','term':{'field':'title'}}},
+           'aggs':{'a':{'terms':{'field':'absent','order':{'08444':'asc'}},'aggs':{'08444':{'max':{'field':'absent'}}}}}}""");
+      assertThat(events.getLast().getFormattedMessage())
+          .contains("script_fields")
+          .doesNotContain("08111", "08222", "08333", "08444");
+
       try (HttpClient client = HttpClient.newHttpClient()) {
         client.send(
             HttpRequest.newBuilder(cluster.getUri(0).resolve("/cars/_search?stats=home,top"))

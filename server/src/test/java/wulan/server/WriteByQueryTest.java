@@ -205,6 +205,46 @@ class WriteByQueryTest {
         .contains("alias [vans] was removed from [vans-1], or has another write index");
   }
 
+  @Test
+  void reindexFailsIfItsDestinationAliasGetsAnotherRouting() {
+    createListings("coaches", "{}");
+    cluster.sendExpecting(200, "PUT", "/buses-1", "{'aliases':{'buses':{'routing':'a'}}}");
+    String task =
+        startPausedJob(
+            "/_reindex", "{'source':{'index':'coaches','size':1},'dest':{'index':'buses'}}");
+    putAlias("buses-1", "buses", "{'routing':'b'}");
+
+    cluster.sendRequest("POST", "/_reindex/" + task + "/_rethrottle?requests_per_second=-1", null);
+
+    assertThat(
+            cluster.sendOk("GET", "/_tasks/" + task + "?wait_for_completion=true", null).toString())
+        .contains("alias [buses] has another filter or routing");
+  }
+
+  /** Each empty object has 3 bytes as JSON, and 80 as a tree. */
+  @Test
+  void limitsTheDecodedSizeOfRunningJobs() {
+    createListings("decoded", "{}");
+    String body =
+        "{'script':{'source':'ctx.op = params.op','params':{'op':'noop'}},'query':{'script':{'script':{'source':'true','params':{'a':[%s{}]}}}}}"
+            .formatted("{},".repeat(500_000));
+    String task = startPausedJob("/decoded/_update_by_query", "{'size':1," + body.substring(1));
+    try {
+      assertThat(cluster.sendExpecting(429, "POST", "/decoded/_update_by_query", body).toString())
+          .contains("decoded definitions");
+    } finally {
+      cluster.sendOk("POST", "/_tasks/" + task + "/_cancel", null);
+    }
+  }
+
+  private static String startPausedJob(String path, String body) {
+    return cluster
+        .sendExpecting(
+            200, "POST", path + "?wait_for_completion=false&requests_per_second=0.001", body)
+        .path("task")
+        .asText();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"delete", "update"})
   void failsIfItsAliasLeavesTheIndex(String action) {

@@ -202,6 +202,103 @@ class JobScenarioTest extends JobScenarioFixture {
     assertThat(memory.getUsedBytes()).isZero();
   }
 
+  @Test
+  void sortedReindexIsPlannedAgainIfItsAliasMovesMeanwhile() {
+    waitForOutcome(startJob(createCopy("new"), Double.POSITIVE_INFINITY));
+
+    JobSummary summary =
+        planReindexDuring(
+            List.of(new SortKey.Doc(false)),
+            3,
+            () ->
+                moveAlias(
+                    new AliasAction.Remove(List.of("old"), List.of("listings"), null), "new"));
+
+    assertThat(summary.totalCount()).isEqualTo(3);
+  }
+
+  @Test
+  void reindexIsPlannedAgainIfASwapReplacesItsSourceMeanwhile() {
+    JobSummary summary =
+        planReindexDuring(
+            List.of(),
+            Long.MAX_VALUE,
+            () -> {
+              waitForOutcome(startJob(SWAP, Double.POSITIVE_INFINITY));
+              writeDocument("later");
+            });
+
+    assertThat(summary.abortCause()).isNull();
+    assertThat(readDocument(getClient(), "copy", "later")).isNotNull();
+  }
+
+  @Test
+  void masterStartsNoReindexWhoseSourceASwapHasReplacedSinceItsPlan() {
+    submitRequest(checked.admin.describeIndex("copy", 1, 0, Settings.EMPTY));
+    Job planned = startJob(createCopy("copy"), Double.POSITIVE_INFINITY);
+    waitForOutcome(planned);
+    waitForOutcome(startJob(SWAP, Double.POSITIVE_INFINITY));
+    Job.Header header = planned.header();
+    Job delayed =
+        new Job(
+            new Job.Header(
+                header.id() + 1,
+                header.originNodeId(),
+                header.action(),
+                "",
+                "",
+                0,
+                true,
+                header.writtenIndices(),
+                null,
+                null,
+                header.readIndices(),
+                0),
+            planned.definition(),
+            null,
+            0,
+            1,
+            false,
+            null);
+
+    assertThatThrownBy(() -> submitRequest(new JobRequest.Start(delayed)))
+        .hasMessageContaining("has replaced index [old]");
+  }
+
+  /**
+   * Runs {@code change} after a reindex into {@code copy} has resolved its alias, and before it
+   * searches.
+   */
+  private JobSummary planReindexDuring(List<SortKey> sort, long maxDocumentCount, Runnable change) {
+    submitRequest(checked.admin.describeIndex("copy", 1, 0, Settings.EMPTY));
+    checked.waitUntilGreen(_ -> true);
+    Cancellable delay =
+        simulation
+            .getNetwork()
+            .addDelayRule(
+                (_, _, message) -> hasKind(message, "SummaryRequest") ? Nanos.ofSeconds(5) : 0);
+    JobParameters parameters =
+        createParameters(createCopy("copy"), sort, 2, maxDocumentCount, Long.MAX_VALUE);
+    List<Job> outcomes = new ArrayList<>();
+    getClient()
+        .executeTask(
+            () ->
+                getClient()
+                    .services()
+                    .getJobService()
+                    .startJob(
+                        parameters,
+                        Double.POSITIVE_INFINITY,
+                        false,
+                        Callback.createCallback(outcomes::add, _ -> {})));
+    simulation.runFor(Nanos.ofMillis(10));
+    delay.cancelTask();
+    change.run();
+    assertThat(outcomes).isEmpty();
+    simulation.runUntil(() -> !outcomes.isEmpty(), TIMEOUT_NANOS);
+    return new JobService.JobStatus(outcomes.getFirst(), null).findSummary();
+  }
+
   private Cancellable delayWrites() {
     return simulation
         .getNetwork()

@@ -18,4 +18,9 @@ public interface RequestAuthorization {
 
   /** Repeats the request's successful checks on the latest state, and throws as they would. */
   default void repeatChecks() {}
+
+  /** Returns whether the client has the role {@code admin} on the index {@code indexName}. */
+  default boolean administersIndex(String indexName) {
+    return true;
+  }
 }

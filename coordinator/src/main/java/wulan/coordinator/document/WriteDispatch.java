@@ -102,7 +102,9 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
       try {
         IndexResolver.DocumentTarget target =
             resolveTarget(state, write, request.creationFailures());
-
+        if (write.action() instanceof WriteItem.Update update && update.script() != null) {
+          ExcludedValues.authorizeAccess(request.authorization(), target.index().metadata());
+        }
         String id = write.id() != null ? write.id() : generateId();
         addItem(
             target, id, i, new WriteItem(id, target.routing(), write.action(), write.condition()));

@@ -51,10 +51,14 @@ final class SlowQueryLog {
 
   /** The keys of objects whose own keys are names that the client has chosen. */
   private static final Set<String> NAMING_KEYS =
-      Set.of("aggs", "aggregations", "filters", "sources");
+      Set.of("aggs", "aggregations", "filters", "sources", "script_fields", "suggest");
+
+  /** The keys of objects whose own keys are fields, or else paths of the client's aggregations. */
+  private static final Set<String> ORDER_KEYS = Set.of("order", "sort");
 
   /** The keys of objects that have no fixed structure. */
-  private static final Set<String> OPAQUE_KEYS = Set.of("meta", "doc", "after", "buckets_path");
+  private static final Set<String> OPAQUE_KEYS =
+      Set.of("meta", "doc", "after", "buckets_path", "params", "document", "documents");
 
   private record Threshold(Level level, String key, long defaultNanos) {
     Threshold(Level level, Setting<Long> setting) {
@@ -182,7 +186,11 @@ final class SlowQueryLog {
           (key, value) -> {
             if (OPAQUE_KEYS.contains(key)) {
               masked.set(key, MASK);
-            } else if (NAMING_KEYS.contains(parentKey) && !key.equals("filters")) {
+            } else if ((NAMING_KEYS.contains(parentKey)
+                    && !(key.equals("filters") && parentKey.equals("filters")))
+                || (ORDER_KEYS.contains(parentKey)
+                    && !key.startsWith("_")
+                    && mapping.getField(key) == null)) {
               masked.set("?" + masked.size(), maskValues(mapping, "", value));
             } else {
               masked.set(key, maskValues(mapping, key, value));

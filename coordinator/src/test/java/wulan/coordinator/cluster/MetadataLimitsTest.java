@@ -230,7 +230,18 @@ class MetadataLimitsTest {
     for (int i = 0; i < 5; i++) {
       Job.Header header =
           new Job.Header(
-              nextId++, client.getId(), "action", "", "", 0, true, List.of(), null, null);
+              nextId++,
+              client.getId(),
+              "action",
+              "",
+              "",
+              0,
+              true,
+              List.of(),
+              null,
+              null,
+              List.of(),
+              0);
       jobs.add(Job.createJob(header, new Payload(new byte[4_000_000]), 1));
     }
     jobs.subList(0, 4).forEach(job -> submitRequest(new JobRequest.Start(job)));

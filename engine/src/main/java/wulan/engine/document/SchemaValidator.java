@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wulan.api.query.Query;
+import wulan.api.query.QueryFields;
 import wulan.engine.analysis.AnalysisSettings;
 import wulan.engine.analysis.DefinitionLimits;
 import wulan.engine.analysis.IndexAnalyzers;
@@ -90,10 +91,13 @@ public final class SchemaValidator implements IndexValidator {
   @Override
   public @Nullable String findFilterChange(
       IndexMetadata source, IndexMetadata destination, JsonNode filter) {
-    return source.analysisVersion() >= 3
-        ? null
+    var query = filterParser.apply(filter);
+    String difference =
+        new FieldComparison(source, destination).findDifference(QueryFields.collectFields(query));
+    return difference != null || source.analysisVersion() >= 3
+        ? difference
         : new QueryCompiler(destination, schemas.getSchema(destination), 0)
-            .findVersion3Syntax(filterParser.apply(filter));
+            .findVersion3Syntax(query);
   }
 
   @Override

@@ -45,10 +45,12 @@ import wulan.state.backup.ShardOutcome;
 import wulan.state.backup.SnapshotPolicy;
 import wulan.state.backup.SnapshotSpec;
 import wulan.state.backup.StagedIndex;
+import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexOptions;
 import wulan.state.index.IndexResolver;
 import wulan.state.index.IndexState;
 import wulan.state.index.IndexValidator;
+import wulan.state.job.IndexSwap;
 import wulan.state.node.NodeInfo;
 import wulan.state.shard.PrimaryTerms;
 import wulan.state.shard.ShardCopy;
@@ -243,7 +245,15 @@ public final class BackupComponent implements MasterComponent {
     List<String> expression =
         policyName == null ? spec.indices() : omitMissingExclusions(state, spec.indices());
     for (IndexState index : IndexResolver.resolveIndices(state, expression, options)) {
-      indices.put(index.metadata().uuid(), BackupRun.SourceIndex.describeIndex(index.metadata()));
+      IndexMetadata metadata = index.metadata();
+      // Restored under its name, a partial copy would get the alias that the swap gives it later.
+      if (!IndexSwap.hasPhase(metadata, IndexSwap.Phase.FILLING)) {
+        indices.put(metadata.uuid(), BackupRun.SourceIndex.describeIndex(metadata));
+      } else if (expression.contains(metadata.name()) && !spec.ignoreUnavailable()) {
+        throw WulanException.createIllegalArgument(
+            "index [%s] is the incomplete destination of a live reindex; take a snapshot of its source, or wait for the swap"
+                .formatted(metadata.name()));
+      }
     }
     StagedIndex.listStaged(state).forEach(staged -> indices.remove(staged.getUuid()));
     BackupRun run =

@@ -3,10 +3,13 @@ package wulan.master.backup;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -119,6 +122,8 @@ final class IndexReplacement {
         }
       }
     }
+    failLinkedReplacements(builder, run, whole);
+    returnAliases(builder, run);
     if (whole.isEmpty() || !whole.stream().allMatch(staged -> canInstall(state, staged))) {
       return;
     }
@@ -126,6 +131,83 @@ final class IndexReplacement {
       installIndices(builder.getState(), run, whole).forEach(builder::applyChange);
     } catch (WulanException conflict) {
       whole.forEach(staged -> failReplacement(builder, staged, conflict));
+      returnAliases(builder, run);
+    }
+  }
+
+  /** Returns the replacements of {@code run} whose staged index has failed or has been deleted. */
+  private static List<BackupRun.Replacement> listFailedReplacements(
+      ClusterState state, BackupRun.Restore run) {
+    List<BackupRun.Replacement> failed = new ArrayList<>();
+    run.indices()
+        .forEach(
+            (uuid, member) -> {
+              if (member.replacement() != null && state.getIndex(uuid) == null) {
+                failed.add(member.replacement());
+              }
+            });
+    StagedIndex.listStaged(state, run).stream()
+        .filter(staged -> staged.hasFailed(state.backups()))
+        .forEach(staged -> failed.add(staged.replacement()));
+    return failed;
+  }
+
+  /**
+   * Removes from {@code whole}, and fails, each index that exchanges an alias with a failed
+   * replacement. Installed alone, it would leave that alias on both indices or on the wrong one.
+   */
+  private static void failLinkedReplacements(
+      StateBuilder builder, BackupRun.Restore run, List<StagedIndex> whole) {
+    Deque<BackupRun.Replacement> failed =
+        new ArrayDeque<>(
+            whole.isEmpty() ? List.of() : listFailedReplacements(builder.getState(), run));
+    while (!failed.isEmpty()) {
+      BackupRun.Replacement other = failed.remove();
+      for (StagedIndex staged : List.copyOf(whole)) {
+        Optional<String> alias =
+            findMovedAlias(staged.replacement(), other)
+                .or(() -> findMovedAlias(other, staged.replacement()));
+        if (alias.isPresent()) {
+          whole.remove(staged);
+          failed.add(staged.replacement());
+          failReplacement(
+              builder,
+              staged,
+              WulanException.createIllegalArgument(
+                  "alias [%s] moves between it and an index whose restore has failed"
+                      .formatted(alias.get())));
+        }
+      }
+    }
+  }
+
+  private static Optional<String> findMovedAlias(
+      BackupRun.Replacement from, BackupRun.Replacement to) {
+    return to.aliases().keySet().stream().filter(name -> losesAlias(from, name)).findFirst();
+  }
+
+  private static boolean losesAlias(BackupRun.Replacement replacement, String name) {
+    return replacement.closedAliases().containsKey(name)
+        && !replacement.aliases().containsKey(name);
+  }
+
+  /**
+   * An index that replaces none has had its aliases since the start. It gives up each one that a
+   * closed index was to lose, but keeps because its replacement has failed.
+   */
+  private static void returnAliases(StateBuilder builder, BackupRun.Restore run) {
+    for (BackupRun.Replacement failed : listFailedReplacements(builder.getState(), run)) {
+      IndexState closed = builder.getState().getIndex(failed.closedIndex());
+      for (String name : closed == null ? Set.<String>of() : closed.metadata().aliases().keySet()) {
+        for (IndexState holder : builder.getState().getAliasedIndices(name)) {
+          BackupRun.RestoredIndex member = run.indices().get(holder.metadata().uuid());
+          if (member != null && member.replacement() == null && losesAlias(failed, name)) {
+            SortedMap<String, Alias> aliases = new TreeMap<>(holder.metadata().aliases());
+            aliases.remove(name);
+            builder.applyChange(new StateChange.PutIndex(holder.metadata().withAliases(aliases)));
+          }
+        }
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package wulan.master.job;
 
 import java.util.List;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import wulan.master.MasterComponent;
 import wulan.master.MasterContext;
@@ -20,8 +21,11 @@ import wulan.state.node.NodeInfo;
 public final class JobComponent implements MasterComponent {
   private static final int MAX_RUNNING_COUNT = 200;
 
-  /** Every node holds the definitions encoded, and their owners also hold them decoded. */
+  /** Every node holds the definitions encoded. */
   private static final long MAX_RUNNING_BYTES = 16 << 20;
+
+  /** A job's owner and the nodes of its shards also hold them decoded, which can take far more. */
+  private static final long MAX_DECODED_BYTES = 64 << 20;
 
   private final MasterContext context;
   private final SwapTransitions swaps;
@@ -86,19 +90,30 @@ public final class JobComponent implements MasterComponent {
         throw WulanException.createRejection(
             "the cluster already runs " + MAX_RUNNING_COUNT + " jobs");
       }
-      long runningBytes =
-          state.jobs().running().values().stream().mapToLong(Job::estimateBytes).sum();
-      if (runningBytes > 0 && runningBytes + job.estimateBytes() > MAX_RUNNING_BYTES) {
-        throw WulanException.createRejection(
-            "the definitions of all running jobs must have at most %d bytes, but have %d, and this job has %d"
-                .formatted(MAX_RUNNING_BYTES, runningBytes, job.estimateBytes()));
-      }
+      checkBytes(state, job, Job::estimateBytes, MAX_RUNNING_BYTES, "definitions");
+      checkBytes(
+          state,
+          job,
+          running -> running.header().decodedBytes(),
+          MAX_DECODED_BYTES,
+          "decoded definitions");
       swaps.admitJob(builder, job);
       startedJob = true;
     }
     builder.applyChange(
         new StateChange.PutJob(
             canOwnJobs(state.findProcess(sender)) ? job.withOwner(sender) : job));
+  }
+
+  /** A job that runs alone can exceed {@code maxBytes}. */
+  private static void checkBytes(
+      ClusterState state, Job job, ToLongFunction<Job> size, long maxBytes, String subject) {
+    long runningBytes = state.jobs().running().values().stream().mapToLong(size).sum();
+    if (runningBytes > 0 && runningBytes + size.applyAsLong(job) > maxBytes) {
+      throw WulanException.createRejection(
+          "the %s of all running jobs must have at most %d bytes, but have %d, and this job has %d"
+              .formatted(subject, maxBytes, runningBytes, size.applyAsLong(job)));
+    }
   }
 
   private void changeJob(StateBuilder builder, Job job, boolean fromOwner, JobRequest request) {

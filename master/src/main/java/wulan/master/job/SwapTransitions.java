@@ -23,6 +23,7 @@ import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexResolver;
 import wulan.state.index.IndexState;
 import wulan.state.index.IndexValidator;
+import wulan.state.index.Rerouting;
 import wulan.state.job.IndexSwap;
 import wulan.state.job.IndexSwap.Phase;
 import wulan.state.job.Job;
@@ -52,7 +53,7 @@ final class SwapTransitions {
     return IndexSwap.findIndex(state, job, Phase.OPENING) != null;
   }
 
-  /** Checks a new job against the swaps of the indices that it writes to, and begins its own. */
+  /** Checks a new job against the swaps of the indices that it uses, and begins its own. */
   void admitJob(StateBuilder builder, Job job) {
     ClusterState state = builder.getState();
     for (IndexUuid uuid : job.header().writtenIndices()) {
@@ -62,6 +63,17 @@ final class SwapTransitions {
       if (refusal != null) {
         throw refusal.toException();
       } else if (swap != null && swap.phase() == Phase.HELD) {
+        changePhase(builder, index, Phase.FOLLOWED);
+      }
+    }
+    for (IndexUuid uuid : job.header().readIndices()) {
+      IndexMetadata index = requireIndex(builder.getState(), uuid).metadata();
+      if (IndexSwap.hasPhase(index, Phase.REPLACED)) {
+        throw Rerouting.createFailure(
+                "a live reindex has replaced index [" + index.name() + "]",
+                requireNonNull(index.swap()).version())
+            .toException();
+      } else if (IndexSwap.hasPhase(index, Phase.HELD)) {
         changePhase(builder, index, Phase.FOLLOWED);
       }
     }
@@ -100,11 +112,11 @@ final class SwapTransitions {
     }
   }
 
-  /** Another job that writes to the source would fail at the swap, so it has to end first. */
+  /** Another job would fail at the swap, or miss the edits after it, so it has to end first. */
   void holdWrites(StateBuilder builder, Job job) {
     ClusterState state = builder.getState();
     IndexState source = IndexSwap.findIndex(state, job, Phase.FOLLOWED);
-    if (source != null && state.jobs().findWriter(source.metadata().uuid()) == null) {
+    if (source != null && state.jobs().findUser(source.metadata().uuid()) == null) {
       changePhase(builder, source.metadata(), Phase.HELD);
     }
   }

@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import wulan.master.allocation.ModelMaster;
 import wulan.master.shard.ShardDescriptions;
 import wulan.master.shard.ShardSupervisor;
@@ -33,6 +36,7 @@ import wulan.state.index.Alias;
 import wulan.state.index.IndexBlock;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.Template;
+import wulan.state.job.IndexSwap;
 import wulan.state.mapping.Mapping;
 import wulan.state.node.NodeInfo;
 import wulan.state.settings.Settings;
@@ -143,6 +147,79 @@ class BackupComponentTest {
 
     assertThatThrownBy(() -> executeRequest(restore))
         .hasMessageContaining("alias [stored-alias] would point to both [other]");
+  }
+
+  @Test
+  void takesNoSnapshotOfTheIncompleteDestinationOfALiveReindex() {
+    IndexUuid source = master.createIndex("cars-1", 1, 0);
+    IndexUuid destination = master.createIndex("cars-2", 1, 0);
+    IndexMetadata filling =
+        master
+            .getState()
+            .getIndex(destination)
+            .metadata()
+            .withSwap(new IndexSwap(5, IndexSwap.Phase.FILLING, 1, 1));
+    master.commitBatch(builder -> builder.applyChange(new StateChange.PutIndex(filling)));
+    SnapshotSpec named =
+        new SnapshotSpec("backups", List.of("cars-2"), false, true, false, Json.createObject());
+    SnapshotSpec all =
+        new SnapshotSpec("backups", List.of(), false, true, false, Json.createObject());
+
+    executeRequest(new BackupRequest.StartSnapshot(1, "monday", all));
+
+    assertThat(master.getState().backups().runs().get(1L).indices()).containsOnlyKeys(source);
+    assertThatThrownBy(() -> executeRequest(new BackupRequest.StartSnapshot(2, "tuesday", named)))
+        .hasMessageContaining("incomplete destination");
+  }
+
+  /** The snapshot has the alias on {@code vans}, and it has moved to {@code cars} since. */
+  @ParameterizedTest
+  @CsvSource({"false,cars", "true,cars", "true,vans"})
+  void keepsAMovedAliasOnItsClosedIndexIfAReplacementFails(
+      boolean hasClosedVans, String failedName) {
+    IndexUuid closedCars = createClosedIndex();
+    if (hasClosedVans) {
+      master.putIndexSetting(master.createIndex("vans", 1, 0), IndexBlock.CLOSED.getKey(), true);
+    }
+    List<IndexMetadata> indices =
+        List.of(
+            new IndexMetadata(
+                RESTORED, "cars", 1, 0, Settings.EMPTY, Mapping.EMPTY, new TreeMap<>()),
+            new IndexMetadata(
+                new IndexUuid(10),
+                "vans",
+                1,
+                0,
+                Settings.EMPTY,
+                Mapping.EMPTY,
+                new TreeMap<>(Map.of("live-alias", defineAlias("live-alias")))));
+    SortedMap<IndexUuid, BackupRun.RestoredIndex> members = new TreeMap<>();
+    indices.forEach(
+        index ->
+            members.put(
+                index.uuid(),
+                new BackupRun.RestoredIndex(index.name(), index.uuid(), List.of(STORED), null)));
+    executeRequest(
+        new BackupRequest.StartRestore(
+            new BackupRun.Restore(RESTORE_RUN_ID, "reader", "sunday", SNAPSHOT_RUN_ID, 0, members),
+            indices,
+            Settings.EMPTY,
+            null,
+            List.of(),
+            master.getState().version(),
+            true));
+
+    indices.forEach(
+        index ->
+            reportRestoredShard(
+                index.uuid(),
+                index.name().equals(failedName)
+                    ? ShardOutcome.createFailure("a blob is damaged")
+                    : STORED));
+
+    assertThat(master.getState().getAliasedIndices("live-alias"))
+        .extracting(index -> index.metadata().uuid())
+        .containsExactly(closedCars);
   }
 
   @Test
@@ -426,7 +503,11 @@ class BackupComponentTest {
   }
 
   private void reportRestoredShard(ShardOutcome outcome) {
-    ShardId shardId = new ShardId(RESTORED, 0);
+    reportRestoredShard(RESTORED, outcome);
+  }
+
+  private void reportRestoredShard(IndexUuid index, ShardOutcome outcome) {
+    ShardId shardId = new ShardId(index, 0);
     long allocationId = master.getState().getShard(shardId).copies().getFirst().allocationId();
     executeRequest(
         new BackupRequest.ReportOutcome(

@@ -32,6 +32,11 @@ public interface Authorizer extends RequestAuthorization {
     }
   }
 
+  @Override
+  default boolean administersIndex(String indexName) {
+    return permitsRequest(Access.ADMIN, indexName);
+  }
+
   /** Returns the name by which request memory is shared. Without security all clients have one. */
   default String getClientName() {
     return "";

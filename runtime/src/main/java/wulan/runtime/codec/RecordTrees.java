@@ -7,13 +7,16 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.Json;
 
 /** Visits a tree of records and collections by reflection, so that no component can be omitted. */
 public final class RecordTrees {
@@ -24,6 +27,9 @@ public final class RecordTrees {
           return type.getRecordComponents();
         }
       };
+
+  /** A small object with the reference to it. */
+  private static final long OBJECT_BYTES = 24;
 
   private RecordTrees() {}
 
@@ -38,6 +44,40 @@ public final class RecordTrees {
               || Arrays.stream(COMPONENTS.get(part.getClass()))
                   .anyMatch(component -> containsRecord(readComponent(part, component), predicate));
       case null, default -> false;
+    };
+  }
+
+  /** Returns the values of the components named {@code name} in all records of {@code value}. */
+  public static List<Object> listComponents(Object value, String name) {
+    List<Object> values = new ArrayList<>();
+    containsRecord(
+        value,
+        part -> {
+          Arrays.stream(COMPONENTS.get(part.getClass()))
+              .filter(component -> component.getName().equals(name))
+              .flatMap(component -> Stream.ofNullable(readComponent(part, component)))
+              .forEach(values::add);
+          return false;
+        });
+    return values;
+  }
+
+  /** Estimates the heap of {@code value}, with all that it contains. */
+  public static long estimateBytes(@Nullable Object value) {
+    return switch (value) {
+      case null -> 0;
+      case JsonNode json -> Json.estimateBytes(json);
+      case String text -> 2L * OBJECT_BYTES + text.length();
+      case float[] numbers -> OBJECT_BYTES + (long) Float.BYTES * numbers.length;
+      case Collection<?> elements ->
+          OBJECT_BYTES + elements.stream().mapToLong(RecordTrees::estimateBytes).sum();
+      case Map<?, ?> map -> estimateBytes(map.keySet()) + estimateBytes(map.values());
+      case Record part ->
+          OBJECT_BYTES
+              + Arrays.stream(COMPONENTS.get(part.getClass()))
+                  .mapToLong(component -> estimateBytes(readComponent(part, component)))
+                  .sum();
+      default -> OBJECT_BYTES;
     };
   }
 

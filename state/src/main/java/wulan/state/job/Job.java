@@ -38,6 +38,9 @@ public record Job(
    * @param target the index expression to which a client needs write access to see the job
    * @param detached whether the client polls for the outcome instead of waiting for it
    * @param credential of the client, or null if it cannot be deleted or the format version was 3
+   * @param readIndices the sources of a reindex that is not live, unless a swap had replaced them
+   *     before it was planned
+   * @param decodedBytes the estimated heap of the client's part of the decoded definition
    */
   public record Header(
       long id,
@@ -49,7 +52,9 @@ public record Job(
       boolean detached,
       List<IndexUuid> writtenIndices,
       @Nullable Swap swap,
-      @Since(4) @Nullable CredentialId credential) {}
+      @Since(4) @Nullable CredentialId credential,
+      @Since(value = 5, droppable = true) List<IndexUuid> readIndices,
+      @Since(value = 5, droppable = true) long decodedBytes) {}
 
   /** The hash distinguishes a credential from a later one with the same name. */
   public record CredentialId(String name, String secretHash) {}

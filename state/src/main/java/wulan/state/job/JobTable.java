@@ -27,10 +27,13 @@ public record JobTable(PSortedMap<Long, Job> running, PVector<Job> ended) {
         : ended.stream().filter(each -> each.getId() == id).findFirst().orElse(null);
   }
 
-  /** Returns a running job that writes to {@code index}, or null. */
-  public @Nullable Job findWriter(IndexUuid index) {
+  /** Returns a running job that reads or writes {@code index}, or null. */
+  public @Nullable Job findUser(IndexUuid index) {
     return running.values().stream()
-        .filter(job -> job.header().writtenIndices().contains(index))
+        .filter(
+            job ->
+                job.header().writtenIndices().contains(index)
+                    || job.header().readIndices().contains(index))
         .findFirst()
         .orElse(null);
   }
