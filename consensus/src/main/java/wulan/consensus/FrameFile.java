@@ -1,5 +1,6 @@
 package wulan.consensus;
 
+import static wulan.consensus.MirroredFile.BLOCK_BYTES;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -25,11 +26,16 @@ import wulan.runtime.disk.DiskFile;
  * <p>Layout: the layout version (4 bytes), then frames. A frame is the payload length, the CRC32C
  * of the payload, the CRC32C of those 8 bytes, and a record that starts with its format version. In
  * layout 1, which release 0.1.0 wrote, a record names no version. Each frame is fsynced before the
- * next is written, so only the last one can be torn.
+ * next is written, so only the last one can be torn. The mirrored layout is layout 2 in a {@link
+ * MirroredFile}, and a frame is valid if either copy is.
  */
 public final class FrameFile<T> {
   private static final Logger LOGGER = LoggerFactory.getLogger(FrameFile.class);
   private static final int LAYOUT_VERSION = 2;
+
+  /** No corrupt bit turns this into another version. */
+  private static final int MIRRORED_LAYOUT_VERSION = 0x57_52_46_33;
+
   private static final int FRAME_HEADER_BYTES = 12;
   private static final int ZERO_CHUNK_BYTES = 256 << 10;
 
@@ -47,6 +53,7 @@ public final class FrameFile<T> {
   private final int reservedBytes;
   private @Nullable DiskFile file;
   private long size;
+  private boolean mirrored;
 
   /**
    * The length up to which both the file and the temporary file of the next rewrite are allocated.
@@ -90,47 +97,97 @@ public final class FrameFile<T> {
     if (!disk.listFiles().contains(name)) {
       return new Content<>(List.of(), false);
     }
-    ByteBuffer bytes;
+    ByteBuffer stored;
     try (DiskFile existingFile = disk.openFile(name)) {
       existingFile.syncFile();
-      bytes = ByteBuffer.wrap(existingFile.readBytes(0, Math.toIntExact(existingFile.getSize())));
+      stored = readFile(existingFile);
     }
     disk.syncDirectory();
-    int layoutVersion = bytes.limit() < Integer.BYTES ? 0 : bytes.getInt(0);
+    boolean isMirrored = isMirrored(stored);
+    int layoutVersion = isMirrored ? LAYOUT_VERSION : readInt(stored, 0);
     // The marker of the data directory has already refused the layouts of later releases.
     if (layoutVersion != 1 && layoutVersion != LAYOUT_VERSION) {
       return new Content<>(List.of(), true);
     }
+    List<ByteBuffer> copies = isMirrored ? MirroredFile.splitCopies(stored) : List.of(stored);
     List<T> records = new ArrayList<>();
     int offset = Integer.BYTES;
-    int lastFrameOffset = offset;
-    for (int length = measureFrame(bytes, offset);
-        length > 0;
-        length = measureFrame(bytes, offset)) {
-      int payloadOffset = offset + FRAME_HEADER_BYTES;
-      byte[] payload = Arrays.copyOfRange(bytes.array(), payloadOffset, payloadOffset + length);
+    ByteBuffer lastFrame = null;
+    for (ByteBuffer frame; (frame = findFrame(copies, offset)) != null; offset += frame.limit()) {
+      byte[] payload = new byte[frame.limit() - FRAME_HEADER_BYTES];
+      frame.get(FRAME_HEADER_BYTES, payload);
       records.add(
           layoutVersion == 1
               ? codec.decodeValue(payload, FormatVersions.FIRST)
               : codec.decodeVersioned(payload, "file " + name));
-      lastFrameOffset = offset;
-      offset += FRAME_HEADER_BYTES + length;
+      lastFrame = frame;
     }
-    if (rewritesLastFrame && !records.isEmpty()) {
+    if (rewritesLastFrame && lastFrame != null) {
       // A failed fsync can leave its pages cached and marked clean, so that no later one writes
       // them.
-      try (DiskFile existingFile = disk.openFile(name)) {
-        existingFile.writeBytes(
-            lastFrameOffset, bytes.slice(lastFrameOffset, offset - lastFrameOffset));
+      try (DiskFile existingFile = wrapFile(disk.openFile(name), isMirrored)) {
+        existingFile.writeBytes(offset - lastFrame.limit(), lastFrame);
         existingFile.syncFile();
       }
     }
     // The first frame is durable before the file has its name, so it is never torn.
     boolean damaged =
         records.isEmpty()
-            || IntStream.range(offset, bytes.limit())
-                .anyMatch(start -> measureFrame(bytes, start) > 0);
+            || IntStream.range(offset, copies.getFirst().limit())
+                .anyMatch(start -> findFrame(copies, start) != null);
     return new Content<>(records, damaged);
+  }
+
+  /** Returns all bytes of {@code file}, with zeros for one unreadable block of a mirrored file. */
+  private static ByteBuffer readFile(DiskFile file) throws IOException {
+    int length = Math.toIntExact(file.getSize());
+    try {
+      return ByteBuffer.wrap(file.readBytes(0, length));
+    } catch (IOException exception) {
+      ByteBuffer stored = ByteBuffer.allocate(length);
+      int failureCount = 0;
+      for (int offset = 0; offset < length && failureCount <= 1; offset += BLOCK_BYTES) {
+        try {
+          stored.put(offset, file.readBytes(offset, Math.min(BLOCK_BYTES, length - offset)));
+        } catch (IOException _) {
+          failureCount++;
+        }
+      }
+      if (failureCount > 1 || !isMirrored(stored)) {
+        throw exception;
+      }
+      return stored;
+    }
+  }
+
+  private static boolean isMirrored(ByteBuffer stored) {
+    return readInt(stored, 0) == MIRRORED_LAYOUT_VERSION
+        || readInt(stored, BLOCK_BYTES) == MIRRORED_LAYOUT_VERSION;
+  }
+
+  /** Returns 0 past the end of {@code bytes}. */
+  private static int readInt(ByteBuffer bytes, int offset) {
+    return bytes.limit() < offset + Integer.BYTES ? 0 : bytes.getInt(offset);
+  }
+
+  private static DiskFile wrapFile(DiskFile file, boolean isMirrored) {
+    return isMirrored ? new MirroredFile(file) : file;
+  }
+
+  /** Returns the frame at {@code offset} of the first copy in which it is valid, or null. */
+  private static @Nullable ByteBuffer findFrame(List<ByteBuffer> copies, int offset) {
+    for (ByteBuffer copy : copies) {
+      int length = measureFrame(copy, offset);
+      if (length > 0) {
+        return copy.slice(offset, FRAME_HEADER_BYTES + length);
+      }
+    }
+    return null;
+  }
+
+  /** Selects the layout that survives one bad sector. The next write must be a rewrite. */
+  void enableMirroring() {
+    mirrored = true;
   }
 
   /**
@@ -155,18 +212,20 @@ public final class FrameFile<T> {
     try (DiskFile temporaryFile = disk.openFile(getTemporaryName())) {
       // It can have the frames of an earlier file, which must not follow the new one.
       writeZeros(temporaryFile, 0, temporaryFile.getSize());
-      temporaryFile.writeBytes(0, ByteBuffer.allocate(Integer.BYTES).putInt(0, LAYOUT_VERSION));
-      size = writeFrame(temporaryFile, Integer.BYTES, record);
+      DiskFile content = wrapFile(temporaryFile, mirrored);
+      int layoutVersion = mirrored ? MIRRORED_LAYOUT_VERSION : LAYOUT_VERSION;
+      content.writeBytes(0, ByteBuffer.allocate(Integer.BYTES).putInt(0, layoutVersion));
+      size = writeFrame(content, Integer.BYTES, record);
     }
     disk.exchangeFiles(getTemporaryName(), name);
-    file = disk.openFile(name);
+    file = wrapFile(disk.openFile(name), mirrored);
     allocatedBytes = 0;
   }
 
   /** A failure is not an error, and the next write tries again. */
   private void reserveSpace() {
     long length = 2 * size + reservedBytes;
-    try (DiskFile temporaryFile = disk.openFile(getTemporaryName())) {
+    try (DiskFile temporaryFile = wrapFile(disk.openFile(getTemporaryName()), mirrored)) {
       for (DiskFile target : List.of(requireNonNull(file), temporaryFile)) {
         writeZeros(target, target.getSize(), length);
       }

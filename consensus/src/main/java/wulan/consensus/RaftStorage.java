@@ -1,5 +1,6 @@
 package wulan.consensus;
 
+import wulan.runtime.codec.Feature;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,6 +52,7 @@ final class RaftStorage {
 
   private boolean dirty;
   private boolean rewriteNeeded = true;
+  private boolean mirrored;
   private boolean writing;
   private long writeStartNanos;
   private List<Runnable> currentWaiters = new ArrayList<>();
@@ -234,6 +236,11 @@ final class RaftStorage {
     writeStartNanos = scheduler.getNanos();
     currentWaiters = nextWaiters;
     nextWaiters = new ArrayList<>();
+    if (!mirrored && Feature.LOG_REDUNDANCY.isEnabled(runtime.getFormat().getVersion())) {
+      mirrored = true;
+      rewriteNeeded = true;
+      file.enableMirroring();
+    }
     boolean rewrite = rewriteNeeded;
     rewriteNeeded = false;
     LogRecord record = createRecord(rewrite);

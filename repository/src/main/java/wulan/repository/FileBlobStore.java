@@ -140,6 +140,12 @@ final class FileBlobStore implements BlobStore {
     return replaced;
   }
 
+  /** A second fsync can succeed without writing what the failed one did not. */
+  @Override
+  public boolean confirmRegister(String name, Register register) throws IOException {
+    return replaceRegister(name, register.tag(), register.bytes());
+  }
+
   /** The bytes are random, so that a file system cannot compress them. */
   private static void reserveSpace(Path reserve, int valueLength) {
     int length = MIN_RESERVED_BYTES + valueLength;
@@ -233,7 +239,13 @@ final class FileBlobStore implements BlobStore {
       Path parent = requireNonNull(directory.getParent());
       createDirectory(parent);
       Files.createDirectories(directory);
-      syncDirectory(parent);
+      try {
+        syncDirectory(parent);
+      } catch (IOException exception) {
+        // A retry would take an existing directory for a durable one.
+        Files.deleteIfExists(directory);
+        throw exception;
+      }
     }
   }
 

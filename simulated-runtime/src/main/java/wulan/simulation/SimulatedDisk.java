@@ -81,6 +81,11 @@ public final class SimulatedDisk {
     ((SimulatedFile) file).setUnreadable(unreadable);
   }
 
+  /** Makes each read fail that includes the 4 KiB block with the index {@code block}. */
+  public static void setUnreadableBlock(DiskFile file, long block) {
+    ((SimulatedFile) file).setUnreadableBlock(block);
+  }
+
   /** Returns a disk with the current content, all of it durable: a backup to restore later. */
   public SimulatedDisk copyDisk() {
     SimulatedDisk copy = new SimulatedDisk();

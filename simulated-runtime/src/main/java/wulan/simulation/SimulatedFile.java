@@ -25,6 +25,7 @@ final class SimulatedFile implements DiskFile {
   private int size;
   private int durableSize;
   private boolean unreadable;
+  private long unreadableBlock = -1;
 
   SimulatedFile(SimulatedDisk disk, byte[] content) {
     this.disk = disk;
@@ -40,7 +41,9 @@ final class SimulatedFile implements DiskFile {
 
   @Override
   public byte[] readBytes(long position, int length) throws IOException {
-    if (unreadable) {
+    if (unreadable
+        || (unreadableBlock >= position / BLOCK_BYTES
+            && unreadableBlock * BLOCK_BYTES < position + length)) {
       throw new IOException("Input/output error");
     }
     if (position + length > size) {
@@ -88,6 +91,10 @@ final class SimulatedFile implements DiskFile {
 
   void setUnreadable(boolean newUnreadable) {
     unreadable = newUnreadable;
+  }
+
+  void setUnreadableBlock(long block) {
+    unreadableBlock = block;
   }
 
   void flipByte(long position) {

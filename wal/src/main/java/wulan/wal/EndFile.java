@@ -14,8 +14,6 @@ import wulan.runtime.disk.RecordFile;
  * reserved, so it can be replaced on a full disk. Every method blocks; one caller at a time.
  */
 final class EndFile {
-  private static final Logger LOG = LoggerFactory.getLogger(EndFile.class);
-
   /**
    * In the log {@code logId}, the segments before {@code nextSegment} end at {@code position}. A
    * valid first group of a later segment takes precedence, because release 0.3.0 appends without
@@ -29,13 +27,7 @@ final class EndFile {
   /** Counts a corrupt or unreadable file as absent, because the segments are valid without it. */
   EndFile(Disk directory) throws IOException {
     file = new RecordFile<>(directory, "end", ReplayedEnd.class);
-    try {
-      storedEnd = file.readRecord();
-    } catch (UnsupportedFormatException exception) {
-      throw exception;
-    } catch (IOException exception) {
-      LOG.error("wal/end is written again, because it cannot be read: {}", exception.getMessage());
-    }
+    storedEnd = file.readRecordIfIntact();
   }
 
   @Nullable ReplayedEnd findEnd() {

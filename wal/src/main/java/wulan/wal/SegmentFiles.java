@@ -87,7 +87,9 @@ final class SegmentFiles {
 
   private static OptionalLong findLogId(long segment, DiskFile file) throws IOException {
     for (long offset = 0, size = file.getSize(); offset < size; offset += Group.BLOCK_BYTES) {
-      Group group = Group.findGroup(file, Positions.encodePosition(segment, offset));
+      long position = Positions.encodePosition(segment, offset);
+      Group group =
+          offset == 0 ? Group.findOrRestoreGroup(file, position) : Group.findGroup(file, position);
       if (group != null) {
         return OptionalLong.of(group.logId);
       }

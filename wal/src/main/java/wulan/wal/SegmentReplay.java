@@ -1,5 +1,7 @@
 package wulan.wal;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -13,16 +15,24 @@ import wulan.wal.EndFile.ReplayedEnd;
 /**
  * Reads the segments of one log at startup. Groups are written one fsync at a time and name their
  * predecessor's end. So an invalid group at the end is a torn tail, and a valid group or a {@link
- * ReplayedEnd} that follows a gap proves corruption. Every method blocks.
+ * ReplayedEnd} that follows a gap proves corruption. A group with parity is invalid only if two of
+ * its blocks are. Every method blocks.
  */
 final class SegmentReplay {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentReplay.class);
+
   private final NavigableMap<Long, DiskFile> segments;
   private final long logId;
   private final @Nullable ReplayedEnd storedEnd;
   private final WriteAheadLog.Visitor visitor;
   private @Nullable Group lastGroup;
   private @Nullable IOException readFailure;
-  private long unreadablePosition = -1;
+
+  /** The number of positions after {@link #lastGroup} at which a read has failed. */
+  private int unreadableCount;
+
+  /** Whether a read has failed at a position before {@link #lastGroup}. */
+  private boolean hasUnreadableRange;
 
   /** {@code storedEnd} is null unless an earlier process has stored one for {@code logId}. */
   SegmentReplay(
@@ -42,10 +52,12 @@ final class SegmentReplay {
       replaySegment(entry.getKey(), entry.getValue());
     }
     if (readFailure != null) {
-      if (lastGroup == null || unreadablePosition > lastGroup.position) {
+      // One block hides no group with parity, which every group after the first such one has.
+      if (lastGroup == null || unreadableCount > (lastGroup.hasParity() ? 1 : 0)) {
         throw readFailure; // It can hide the end of the log, which would look like a torn write.
+      } else if (hasUnreadableRange) {
+        visitor.onReadFailure(readFailure);
       }
-      visitor.onReadFailure(readFailure);
     }
     if (lastGroup != null) {
       // After a kill or a failed fsync, the last group can be only in the page cache, even marked
@@ -79,6 +91,8 @@ final class SegmentReplay {
       }
       group.visitRecords(visitor::onRecord);
       lastGroup = group;
+      hasUnreadableRange |= unreadableCount > 0;
+      unreadableCount = 0;
       position = group.getEndPosition();
     }
     for (Group group = findGroup(file, position);
@@ -99,9 +113,12 @@ final class SegmentReplay {
    * Long#MAX_VALUE} if nothing names one. An earlier process has discarded what follows it as a
    * torn tail, even if that is valid now.
    */
-  private long findContinuedPosition(long segment) {
+  private long findContinuedPosition(long segment) throws IOException {
     for (Map.Entry<Long, DiskFile> entry : segments.tailMap(segment, false).entrySet()) {
-      Group group = findGroup(entry.getValue(), Positions.encodePosition(entry.getKey(), 0));
+      Group group =
+          filterGroup(
+              Group.findOrRestoreGroup(
+                  entry.getValue(), Positions.encodePosition(entry.getKey(), 0)));
       if (group != null) {
         return group.previousEnd;
       }
@@ -114,11 +131,16 @@ final class SegmentReplay {
   /** Returns null unless a valid group starts at {@code position}, and records a failed read. */
   private @Nullable Group readGroup(DiskFile file, long position) throws IOException {
     try {
-      return filterGroup(Group.readGroup(file, position));
+      Group group = Group.readGroup(file, position);
+      return group != null ? filterGroup(group) : restoreGroup(file, position);
     } catch (UnsupportedFormatException exception) {
       throw exception;
     } catch (IOException exception) {
-      unreadablePosition = position;
+      Group restored = restoreGroup(file, position);
+      if (restored != null) {
+        return restored;
+      }
+      unreadableCount++;
       readFailure =
           new IOException(
               "cannot read offset %d of wal/%s: %s"
@@ -129,6 +151,24 @@ final class SegmentReplay {
               exception);
       return null;
     }
+  }
+
+  /** Restores a group from its parity, and writes it again, if one can start at {@code position}. */
+  private @Nullable Group restoreGroup(DiskFile file, long position) throws IOException {
+    Group group =
+        Positions.getOffset(position) == 0 || position == getIntactEnd()
+            ? filterGroup(Group.restoreGroup(file, position))
+            : null;
+    if (group != null) {
+      LOG.warn("the WAL group at position {} is restored from its parity", position);
+      try {
+        group.writeTo(file);
+        file.syncFile();
+      } catch (IOException exception) {
+        LOG.warn("cannot write the restored group: {}", exception.toString());
+      }
+    }
+    return group;
   }
 
   private @Nullable Group findGroup(DiskFile file, long position) {

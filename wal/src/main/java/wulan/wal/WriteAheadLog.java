@@ -165,7 +165,9 @@ public final class WriteAheadLog {
    */
   public long appendRecord(ByteBuffer record, long syncDelayNanos) {
     if (openGroup == null) {
-      openGroup = new Group(getLogId(), nextGroupPosition, sealedEndPosition, writtenGroup);
+      boolean hasParity = Feature.LOG_REDUNDANCY.isEnabled(runtime.getFormat().getVersion());
+      openGroup =
+          new Group(getLogId(), nextGroupPosition, sealedEndPosition, hasParity, writtenGroup);
       writtenGroup = null;
     }
     lastRecordPosition = openGroup.addRecord(record);
@@ -223,7 +225,16 @@ public final class WriteAheadLog {
     if (file == null) {
       throw new NoSuchFileException("the WAL segment of position " + position + " was released");
     }
-    return Group.readRecord(file, position);
+    try {
+      return Group.readRecord(file, position);
+    } catch (IOException exception) {
+      byte[] restored = Group.restoreRecord(file, position);
+      if (restored == null) {
+        throw exception;
+      }
+      LOG.error("a WAL record is restored from its parity: {}", exception.getMessage());
+      return restored;
+    }
   }
 
   /**

@@ -72,11 +72,62 @@ class WriteAheadLogTest {
     assertThat(frozenPosition).isGreaterThan(firstPosition).isEqualTo(log.getDurablePosition());
   }
 
-  @Test
-  void keepsDurableRecordsThroughPowerLossAtAnyOperation() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoresAnyOneCorruptOrUnreadableBlock(boolean unreadable) throws IOException {
+    finalizeUpgrade();
+    SortedMap<Long, byte[]> records = new TreeMap<>();
+    // The records of 4,060 and 8,154 bytes end with a block, and within its last checksum.
+    for (int[] lengths : new int[][] {{1}, {9000, 4060, 8154, 1}, {20_000}}) {
+      WriteAheadLog log = startLog();
+      for (int length : lengths) {
+        byte[] record = new byte[length];
+        simulation.getRandom().nextBytes(record);
+        records.put(appendDurably(log, record), record);
+      }
+      simulation.runFor(TIMEOUT_NANOS);
+      machine.killProcess();
+    }
+    SimulatedDisk original = machine.getDisk();
+    for (long segment = 1; segment <= 3; segment++) {
+      String name = SegmentFiles.formatName(segment);
+      for (long block = 0; block < openDirectory().openFile(name).getSize() / 4096; block++) {
+        machine.replaceDisk(original.copyDisk());
+        damageBlock(openDirectory().openFile(name), block, unreadable);
+
+        WriteAheadLog log = startLog();
+
+        assertThat(corruptionCount).as("block %d of %s", block, name).isZero();
+        assertThat(replayed).as("block %d of %s", block, name).containsExactlyEntriesOf(records);
+        damageBlock(openDirectory().openFile(name), block, unreadable);
+        for (Map.Entry<Long, byte[]> record : records.entrySet()) {
+          assertThat(log.readRecord(record.getKey())).isEqualTo(record.getValue());
+        }
+        machine.killProcess();
+      }
+    }
+  }
+
+  private static void damageBlock(DiskFile file, long block, boolean unreadable)
+      throws IOException {
+    if (unreadable) {
+      SimulatedDisk.setUnreadableBlock(file, block);
+    } else {
+      byte[] bytes = new byte[4096];
+      new SplittableRandom(block).nextBytes(bytes);
+      file.writeBytes(block * bytes.length, ByteBuffer.wrap(bytes));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsDurableRecordsThroughPowerLossAtAnyOperation(boolean hasParity) throws IOException {
     for (int seed = 0; seed < 300; seed++) {
       simulation = new Simulation(seed);
       machine = simulation.addMachine("node");
+      if (hasParity) {
+        finalizeUpgrade();
+      }
       SortedMap<Long, byte[]> durable = new TreeMap<>();
       for (int run = 0; run < 5; run++) {
         WriteAheadLog log = openLog();

@@ -22,7 +22,6 @@ import wulan.state.StateLineage;
  * only, unless noted.
  */
 final class AppliedPositionFile {
-  private static final Logger LOGGER = LoggerFactory.getLogger(AppliedPositionFile.class);
   private static final long WRITE_INTERVAL_NANOS = Nanos.ofMillis(200);
 
   private final Scheduler scheduler;
@@ -38,11 +37,7 @@ final class AppliedPositionFile {
     file =
         new RecordFile<>(
             runtime.getDisk().openDirectory("cluster"), "applied", StateLineage.Position.class);
-    try {
-      position = Objects.requireNonNullElse(file.readRecord(), position);
-    } catch (CorruptDataException exception) {
-      LOGGER.warn("the recorded state version is lost: {}", exception.getMessage());
-    }
+    position = Objects.requireNonNullElse(file.readRecordIfIntact(), position);
     storedPosition = position;
   }
 

@@ -1,5 +1,6 @@
 package wulan.coordinator.cluster;
 
+import wulan.runtime.disk.MirroredRecordFile;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -12,7 +13,6 @@ import wulan.runtime.Callback;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Unit;
 import wulan.runtime.codec.Since;
-import wulan.runtime.disk.RecordFile;
 import wulan.runtime.network.Lane;
 import wulan.state.node.BootSummary;
 
@@ -37,14 +37,14 @@ final class MembershipFile {
   record Content(long clusterUuid, List<Long> bootIds, @Since(2) List<BootSummary> endedBoots) {}
 
   private final NodeRuntime runtime;
-  private final RecordFile<Content> file;
+  private final MirroredRecordFile<Content> file;
   private final Queue<Runnable> pendingWrites = new ArrayDeque<>();
   private volatile Content content;
 
   MembershipFile(NodeRuntime runtime) throws IOException {
     this.runtime = runtime;
     file =
-        new RecordFile<>(runtime.getDisk().openDirectory("cluster"), "membership", Content.class);
+        new MirroredRecordFile<>(runtime.getDisk().openDirectory("cluster"), "membership", Content.class);
     content = Objects.requireNonNullElse(file.readRecord(), new Content(0, List.of(), List.of()));
     runtime.getFormat().bindCluster(content.clusterUuid());
   }
@@ -66,7 +66,6 @@ final class MembershipFile {
     }
     content = new Content(content.clusterUuid(), List.of(runtime.getIdentity().bootId()), boots);
     file.writeRecord(content);
-    file.reserveNextWrite();
   }
 
   /** Returns the stored cluster UUID, or 0 before the first contact. Callable from any thread. */
@@ -127,7 +126,6 @@ final class MembershipFile {
         .submitTask(
             () -> {
               file.writeRecord(newContent);
-              file.reserveNextWrite();
               return Unit.INSTANCE;
             },
             Callback.createCallback(

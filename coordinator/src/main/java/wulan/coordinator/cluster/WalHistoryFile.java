@@ -1,5 +1,6 @@
 package wulan.coordinator.cluster;
 
+import wulan.runtime.disk.MirroredRecordFile;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -46,7 +47,7 @@ final class WalHistoryFile {
 
   private final NodeRuntime runtime;
   private final boolean dataNode;
-  private final RecordFile<Content> file;
+  private final MirroredRecordFile<Content> file;
   private final Content content;
   private final boolean fileCorrupt;
   private final boolean fileExists;
@@ -55,7 +56,7 @@ final class WalHistoryFile {
     this.runtime = runtime;
     this.dataNode = dataNode;
     file =
-        new RecordFile<>(runtime.getDisk().openDirectory("cluster"), "wal-history", Content.class);
+        new MirroredRecordFile<>(runtime.getDisk().openDirectory("cluster"), "wal-history", Content.class);
     Content stored = null;
     boolean corrupt = false;
     try {
@@ -143,7 +144,6 @@ final class WalHistoryFile {
       // Also without a change, so that the space is reserved before a start on a full disk needs
       // it.
       file.writeRecord(new Content(walId, boots, runtime.getIdentity().bootId()));
-      file.reserveNextWrite();
     } catch (IOException exception) {
       if (changed || fileCorrupt) {
         throw exception;

@@ -102,7 +102,7 @@ public final class LuceneShardStore implements ShardStore {
             this::createOrderGoal,
             dictionaries,
             this::preloadSegment);
-    collector = new ValueCollector(state, files, limits, this::recommitIdleStore);
+    collector = new ValueCollector(state, files, limits, compactor, this::recommitIdleStore);
     verifier =
         new StoreVerifier(
             files.getDirectory(),

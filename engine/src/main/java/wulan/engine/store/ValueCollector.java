@@ -1,5 +1,6 @@
 package wulan.engine.store;
 
+import wulan.engineapi.store.CorruptRecordException;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -73,12 +74,18 @@ final class ValueCollector {
   private final StoreState state;
   private final StoreFiles files;
   private final StoreLimits limits;
+  private final SegmentCompactor compactor;
   private final IORunnable replacementListener;
   private final ReentrantLock lock = new ReentrantLock();
 
   /** {@code replacementListener} runs after each replacement of files, and can commit the store. */
   ValueCollector(
-      StoreState state, StoreFiles files, StoreLimits limits, IORunnable replacementListener) {
+      StoreState state,
+      StoreFiles files,
+      StoreLimits limits,
+      SegmentCompactor compactor,
+      IORunnable replacementListener) {
+    this.compactor = compactor;
     this.replacementListener = replacementListener;
     this.state = state;
     this.files = files;
@@ -104,8 +111,17 @@ final class ValueCollector {
   /** Rewrites the files with the most garbage. Returns whether it has replaced any. */
   boolean collectGarbage(Pacer pacer) throws IOException {
     boolean mergesSmallFiles = hasManySmallFiles(state.peekSegments());
-    return compactFiles(
-        TARGET_GARBAGE_SHARE, usage -> mergesSmallFiles && isSmall(usage.file), false, pacer);
+    try {
+      return compactFiles(
+          TARGET_GARBAGE_SHARE, usage -> mergesSmallFiles && isSmall(usage.file), false, pacer);
+    } catch (CorruptRecordException exception) {
+      // Any file can have a value of a corrupt header, until its document is recorded as lost.
+      if (!(state.isSoleCopy() && hasCorruptHeader() && compactor.copyDamagedSegment())) {
+        throw exception;
+      }
+      replacementListener.run();
+      return true;
+    }
   }
 
   /** Rewrites each of the current files that has more than a little garbage. */
@@ -275,6 +291,17 @@ final class ValueCollector {
             visitor.visitValue(
                 checkpoint.segments().getValues().getFile(reference, id), reference, id);
           });
+    }
+  }
+
+  private boolean hasCorruptHeader() throws IOException {
+    try (Checkpoint checkpoint = state.createCheckpoint()) {
+      for (SegmentView view : checkpoint.views()) {
+        view.visitLiveValues((_, _) -> {});
+      }
+      return false;
+    } catch (CorruptRecordException _) {
+      return true;
     }
   }
 

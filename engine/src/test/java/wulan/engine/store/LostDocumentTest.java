@@ -1,5 +1,7 @@
 package wulan.engine.store;
 
+import java.util.Arrays;
+import java.io.File;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -66,6 +68,30 @@ class LostDocumentTest {
   @AfterEach
   void closeProviders() throws IOException {
     IOUtils.close(provider, target);
+  }
+
+  @Test
+  void aCorruptHeaderNamesItsDocumentAndDoesNotStopTheGarbageCollection() throws IOException {
+    loadAndCorruptDocument(Part.HEADER);
+    assertThatThrownBy(() -> store.getDocument(ID, true)).hasMessageContaining("document [id7]");
+
+    for (int count = 0; count < 200; count++) {
+      store.applyOperations(
+          INDEX, List.of(history.addOperation("id1", "description", "photo", "details")));
+    }
+    store.commitStore(new byte[0]);
+    store.refreshReader();
+
+    long writtenBytes = directory.getWrittenBytes("values");
+    TestIndices.waitUntil(() -> measureValueFiles() < writtenBytes / 2);
+    assertThat(store.listLostDocuments()).containsExactly(ID);
+  }
+
+  private long measureValueFiles() {
+    return Arrays.stream(directory.getPath().toFile().listFiles())
+        .filter(file -> file.getName().startsWith("values"))
+        .mapToLong(File::length)
+        .sum();
   }
 
   @ParameterizedTest

@@ -60,14 +60,10 @@ final class NodeProgressTable {
     lane = runtime.getLane(Lane.Kind.STATE);
     executor = runtime.getExecutor(NodeRuntime.Pool.SYNC, lane.scheduler());
     file = new RecordFile<>(runtime.getDisk().openDirectory("master"), "progress", Content.class);
-    try {
-      Content content = file.readRecord();
-      if (content != null) {
-        clusterUuid = content.clusterUuid();
-        mergeContent(content);
-      }
-    } catch (CorruptDataException exception) {
-      LOGGER.warn("the recorded WAL positions are lost: {}", exception.getMessage());
+    Content stored = file.readRecordIfIntact();
+    if (stored != null) {
+      clusterUuid = stored.clusterUuid();
+      mergeContent(stored);
     }
     lane.network().registerHandler(Content.class, (_, content) -> mergeContent(content));
     lane.scheduler()

@@ -50,13 +50,9 @@ final class BootListFile {
 
   private static List<Long> readBootIds(RecordFile<Content> file, List<Range> corruptRanges)
       throws IOException {
-    try {
-      Content content = file.readRecord();
-      return content != null && content.corruptRanges.containsAll(corruptRanges)
-          ? content.bootIds
-          : List.of();
-    } catch (CorruptDataException _) {
-      return List.of();
-    }
+    Content content = file.readRecordIfIntact();
+    return content != null && content.corruptRanges.containsAll(corruptRanges)
+        ? content.bootIds
+        : List.of();
   }
 }

@@ -10,6 +10,11 @@ public enum Feature {
   /** Raft entries, state snapshots and master requests hold a repeated JSON value once. */
   SHARED_VALUES(3),
 
+  /** The WAL and the Raft log have the redundancy that restores any one sector. */
+  LOG_REDUNDANCY(5),
+  /** No sector of a segment file has both a part of the index and a record. */
+  ALIGNED_RECORDS(5),
+
   /** The state records the version at which each alias last changed. */
   ALIAS_VERSIONS(3),
 

@@ -17,12 +17,12 @@ import wulan.runtime.codec.FormatVersions;
  * marker. Thread-safe.
  */
 public final class NodeFormat {
-  private final RecordFile<BootRecord> file;
+  private final MirroredRecordFile<BootRecord> file;
   private final int previousVersion;
   private volatile BootRecord record;
   private volatile long boundClusterUuid;
 
-  private NodeFormat(RecordFile<BootRecord> file, BootRecord record, int previousVersion) {
+  private NodeFormat(MirroredRecordFile<BootRecord> file, BootRecord record, int previousVersion) {
     this.file = file;
     this.previousVersion = previousVersion;
     this.record = record;
@@ -30,7 +30,7 @@ public final class NodeFormat {
 
   /** Reads or creates the directory's record, increments its boot count, and makes that durable. */
   public static NodeFormat recordBoot(Disk disk, RandomGenerator random) throws IOException {
-    RecordFile<BootRecord> file = openFile(disk);
+    MirroredRecordFile<BootRecord> file = openFile(disk);
     BootRecord previous = file.readRecord();
     BootRecord current =
         previous == null
@@ -43,7 +43,6 @@ public final class NodeFormat {
                     ? 0
                     : previous.formatClusterUuid());
     file.writeRecord(current, current.formatVersion());
-    file.reserveNextWrite();
     return new NodeFormat(file, current, previous == null ? 0 : previous.formatVersion());
   }
 
@@ -99,14 +98,13 @@ public final class NodeFormat {
       FormatVersions.checkReadable(version, "the cluster");
       BootRecord raised = new BootRecord(record.nodeId(), record.bootCount(), version, clusterUuid);
       file.writeRecord(raised, version);
-      file.reserveNextWrite();
       record = raised;
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
   }
 
-  private static RecordFile<BootRecord> openFile(Disk disk) {
-    return new RecordFile<>(disk, "node", BootRecord.class);
+  private static MirroredRecordFile<BootRecord> openFile(Disk disk) {
+    return new MirroredRecordFile<>(disk, "node", BootRecord.class);
   }
 }

@@ -1,5 +1,6 @@
 package wulan.runtime.disk;
 
+import wulan.runtime.codec.UnsupportedFormatException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
@@ -56,6 +57,18 @@ public final class RecordFile<T> {
       throw new CorruptDataException("file " + name + " fails its checksum");
     }
     return codec.decodeValue(value, FormatVersions.checkReadable(storedVersion, "file " + name));
+  }
+
+  /** Like {@link #readRecord}, but logs a corrupt or unreadable file, and counts it as absent. */
+  public @Nullable T readRecordIfIntact() throws UnsupportedFormatException {
+    try {
+      return readRecord();
+    } catch (UnsupportedFormatException exception) {
+      throw exception;
+    } catch (IOException exception) {
+      LOG.error("the content of the file {} is lost: {}", name, exception.getMessage());
+      return null;
+    }
   }
 
   /** Replaces the value, which needs nothing that is newer than {@link FormatVersions#BASE}. */

@@ -194,7 +194,11 @@ final class DestructiveFaults {
     if (blockCount == 0) {
       return null;
     }
-    SimulatedDisk.corruptByte(file, random.nextLong(blockCount) * BLOCK_BYTES + random.nextInt(64));
+    long offset = random.nextLong(blockCount) * BLOCK_BYTES + random.nextInt(64);
+    // The parity of a group restores one block, and three adjacent ones mostly have two of a group.
+    for (int count = 0; count < 3 && offset < file.getSize(); count++, offset += BLOCK_BYTES) {
+      SimulatedDisk.corruptByte(file, offset);
+    }
     long durableSegment = Positions.getSegment(replication.createNodeReport().walPosition());
     return new Replacement(
         disk, Long.parseLong(name.substring("segment-".length())) < durableSegment);
@@ -225,7 +229,12 @@ final class DestructiveFaults {
     if (length == 0) {
       return null;
     }
-    SimulatedDisk.corruptByte(file, random.nextLong(length));
+    long offset = random.nextLong(length);
+    SimulatedDisk.corruptByte(file, offset);
+    // The Raft log has a copy of each block in the adjacent one.
+    if (directoryName.equals("raft") && (offset ^ BLOCK_BYTES) < content.length) {
+      SimulatedDisk.corruptByte(file, offset ^ BLOCK_BYTES);
+    }
     return new Replacement(disk, true);
   }
 }

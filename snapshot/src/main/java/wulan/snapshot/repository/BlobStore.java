@@ -60,4 +60,12 @@ public interface BlobStore {
       throws IOException;
 
   void deleteRegister(String name) throws IOException;
+
+  /**
+   * Makes {@code register}, which was just read, durable, also if its write has failed after it
+   * became visible. Returns false if it has been replaced since.
+   */
+  default boolean confirmRegister(String name, Register register) throws IOException {
+    return true;
+  }
 }

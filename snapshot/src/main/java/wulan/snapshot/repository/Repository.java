@@ -326,7 +326,10 @@ public record Repository(RepositoryDefinition definition, BlobStore store, int f
       RepositoryRoot current = decodeRoot(register);
       RepositoryRoot next = new RepositoryRoot(current.generation() + 1, change.apply(current));
       if (next.entries().equals(current.entries())) {
-        return current;
+        // The write that made this change can have failed before it was durable.
+        if (store.confirmRegister(RepositoryFormat.ROOT_NAME, register)) {
+          return current;
+        }
       } else if (replaceRoot(register.tag(), next)) {
         return next;
       }

@@ -83,6 +83,11 @@ record MonitoredBlobStore(BlobStore store, AtomicLong callCount) implements Blob
   }
 
   @Override
+  public boolean confirmRegister(String name, Register register) throws IOException {
+    return runCall(() -> store.confirmRegister(name, register));
+  }
+
+  @Override
   public void deleteRegister(String name) throws IOException {
     runAction(() -> store.deleteRegister(name));
   }

@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
 public final class BlockFileWriter implements Closeable {
   private static final int BUFFER_BYTES = 32 << 10;
 
-  /** Padding would add over 3% to a smaller file. */
-  private static final int MIN_PADDED_FILE_BYTES = 256 << 10;
-
   private final StoreDirectory directory;
   private final String name;
   private final SyncingStream stream;
@@ -51,6 +48,16 @@ public final class BlockFileWriter implements Closeable {
     return createSection(sectionName);
   }
 
+  /** Adds a section of zeros that ends with a sector, unless the file already does. */
+  public void padToSector(String sectionName) throws IOException {
+    int length = Math.floorMod(-output.getFilePointer(), BlockFile.PADDING_BYTES);
+    if (length > 0) {
+      try (IndexOutput section = createSection(sectionName)) {
+        section.writeBytes(new byte[length], length);
+      }
+    }
+  }
+
   /**
    * Returns the output for frames, which lie between sections. They have their own checksums and
    * are not cached. Its file pointer is the offset in the file. The caller does not close it.
@@ -66,8 +73,7 @@ public final class BlockFileWriter implements Closeable {
    * @param opener receives the length of the file
    */
   public <T> T finishFile(byte[] metadata, IOFunction<Long, T> opener) throws IOException {
-    byte[] padding =
-        new byte[output.getFilePointer() < MIN_PADDED_FILE_BYTES ? 0 : BlockFile.PADDING_BYTES];
+    byte[] padding = new byte[BlockFile.PADDING_BYTES];
     output.writeBytes(padding, padding.length);
     for (Map.Entry<String, SectionParity> entry : paritiesBySection.entrySet()) {
       try (IndexOutput section = createSection(entry.getKey() + SectionParity.NAME_SUFFIX)) {

@@ -1,5 +1,6 @@
 package wulan.engine.store.segment;
 
+import java.util.concurrent.ConcurrentHashMap;
 import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
@@ -62,6 +63,9 @@ public final class DiskSegment extends Segment {
   private final ReferenceCount references;
   private final Set<Long> lostRecords;
   private final int lostTombstoneCount;
+
+  /** The IDs of corrupt writes by record, because finding one scans all IDs of the index. */
+  private final Map<Integer, String> corruptIds = new ConcurrentHashMap<>();
 
   /** Null if the segment has only tombstones, or needs reindexing. */
   private final @Nullable SegmentIndex index;
@@ -197,7 +201,10 @@ public final class DiskSegment extends Segment {
    */
   public void preloadBlocks(boolean includesIndex) throws IOException {
     if (!layout2) {
-      blocks.preloadSections(name -> includesIndex || !name.equals(SegmentLayout.INDEX_SECTION));
+      blocks.preloadSections(
+          name ->
+              !name.equals(SegmentLayout.PADDING_SECTION)
+                  && (includesIndex || !name.equals(SegmentLayout.INDEX_SECTION)));
       cachedRecords.preloadFrames();
     }
   }
@@ -470,6 +477,10 @@ public final class DiskSegment extends Segment {
     } catch (CorruptDataException exception) {
       boolean isTombstone = getDoc(record) == NONE;
       String description = exception.getMessage() + " in " + file;
+      String id = isTombstone ? null : findCorruptId(record);
+      if (id != null && !description.contains("[" + id + "]")) {
+        description = "document [%s] is corrupt: %s".formatted(id, description);
+      }
       if (lostRecords.contains((long) record)) {
         throw isTombstone
             ? new LostDocumentException(description, TOMBSTONE_REMEDY)
@@ -480,6 +491,14 @@ public final class DiskSegment extends Segment {
       throw new CorruptRecordException(
           isTombstone ? description + "; " + TOMBSTONE_REMEDY : description);
     }
+  }
+
+  /** Returns the ID that the index has for a corrupt write, or null. */
+  private @Nullable String findCorruptId(int record) throws IOException {
+    if (!corruptIds.containsKey(record)) {
+      corruptIds.putAll(findIndexedIds(List.of(record)));
+    }
+    return corruptIds.get(record);
   }
 
   private StoredRecord decodeRecord(

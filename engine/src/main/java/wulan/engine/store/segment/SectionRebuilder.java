@@ -33,6 +33,7 @@ record SectionRebuilder(
       return switch (section.name()) {
         case SegmentTables.SECTION -> rebuildTables(blocks, Math.toIntExact(section.length()));
         case SegmentLayout.DICTIONARY_SECTION -> readEqualSection(section);
+        case SegmentLayout.PADDING_SECTION -> new byte[Math.toIntExact(section.length())];
         default -> BlockFile.Rebuilder.NONE.rebuildSection(blocks, section);
       };
     } catch (UncheckedIOException exception) {
@@ -49,6 +50,8 @@ record SectionRebuilder(
         offset = section.offset() + section.length();
         StoredIndex index = new StoredIndex(blocks.getSection(section.name()));
         ids = requireNonNull(index.findTerms(MetaFields.ID)).iterator();
+      } else if (section.name().equals(SegmentLayout.PADDING_SECTION)) {
+        offset = section.offset() + section.length();
       }
     }
     SegmentTables.Builder tables =

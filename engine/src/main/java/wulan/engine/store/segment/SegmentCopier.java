@@ -28,6 +28,9 @@ public final class SegmentCopier {
     try (BlockFileWriter writer =
         new BlockFileWriter(files.getDirectory(), name, SegmentLayout.FORMAT)) {
       copySection(input.getBlocks(), SegmentLayout.INDEX_SECTION, writer);
+      if (input.getBlocks().hasSection(SegmentLayout.PADDING_SECTION)) {
+        writer.padToSector(SegmentLayout.PADDING_SECTION);
+      }
       List<Long> lostRecords = copyRecords(input, writer.getFrameOutput());
       copySection(input.getBlocks(), SegmentTables.SECTION, writer);
       copySection(input.getBlocks(), SegmentLayout.DICTIONARY_SECTION, writer);

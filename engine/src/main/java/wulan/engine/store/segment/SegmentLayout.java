@@ -25,6 +25,7 @@ public record SegmentLayout(
     int dictionaryPopulationCount) {
   static final FileFormat FORMAT = new FileFormat("WulanSegment", 3);
   static final String INDEX_SECTION = "index";
+  static final String PADDING_SECTION = "padding";
   static final String DICTIONARY_SECTION = "dictionary";
   static final Codec<SegmentLayout> CODEC = RecordCodec.getCodec(SegmentLayout.class);
 }

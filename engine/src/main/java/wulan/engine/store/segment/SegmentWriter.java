@@ -1,5 +1,6 @@
 package wulan.engine.store.segment;
 
+import wulan.runtime.codec.Feature;
 import static java.util.Objects.requireNonNull;
 
 import com.github.luben.zstd.ZstdCompressCtx;
@@ -103,6 +104,10 @@ public final class SegmentWriter {
     try (BlockFileWriter writer =
         new BlockFileWriter(files.getDirectory(), name, SegmentLayout.FORMAT)) {
       int[][] docMaps = writeIndex(writer);
+      if (docCount > 0 && Feature.ALIGNED_RECORDS.isEnabled(task.order().formatVersion())) {
+        // A corrupt index is rebuilt from the records, so no sector may have a part of both.
+        writer.padToSector(SegmentLayout.PADDING_SECTION);
+      }
       SegmentTables.Builder tables =
           new SegmentTables.Builder(recordCount, docCount, lostRecords.selectHashSeed());
       writeRecords(

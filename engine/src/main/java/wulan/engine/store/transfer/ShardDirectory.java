@@ -51,12 +51,12 @@ public record ShardDirectory(Path root) {
     if (isPresent(getInstalledPath())) {
       IOUtils.rm(getIndexPath());
       Files.move(getInstalledPath(), getIndexPath(), StandardCopyOption.ATOMIC_MOVE);
-      StoreDirectory.syncDirectory(root);
     } else if (!isPresent(getIndexPath())) {
       Files.createDirectories(getIndexPath());
-      StoreDirectory.syncDirectory(root);
-      StoreDirectory.syncDirectory(requireNonNull(root.getParent()));
     }
+    // Also for existing directories, because the fsync of the call that made them can have failed.
+    StoreDirectory.syncDirectory(root);
+    StoreDirectory.syncDirectory(requireNonNull(root.getParent()));
   }
 
   /** Returns the staging directory, which is then empty. */
