@@ -1,5 +1,10 @@
 package wulan.consensus;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import wulan.runtime.codec.FormatVersions;
+import wulan.runtime.NodeRuntime;
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -58,6 +63,40 @@ class RaftDiskTest {
     machine.losePower();
     assertThat(new RaftStorage(machine.startProcess(), () -> {}).getLog().getLastPosition())
         .isEqualTo(new LogPosition(2, 2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void logSurvivesAnyOneCorruptOrUnreadableBlock(boolean unreadable) throws IOException {
+    Simulation simulation = new Simulation(1);
+    SimulatedMachine machine = simulation.addMachine("voter");
+    NodeRuntime runtime = machine.startProcess();
+    RaftStorage storage = new RaftStorage(runtime, () -> {});
+    for (int index = 1; index <= 4; index++) {
+      storage.putEntry(new LogEntry(1, index, null, new byte[3000]));
+      simulation.runUntil(storage::isDurable, RaftGroup.TIMEOUT_NANOS);
+      runtime.getFormat().raiseVersion(1, FormatVersions.getLatest());
+    }
+    machine.losePower();
+    SimulatedDisk original = machine.getDisk();
+
+    for (int block = 0; block < 10; block++) {
+      machine.replaceDisk(original.copyDisk());
+      DiskFile file = machine.getDisk().getRoot().openDirectory("raft").openFile("log");
+      if (unreadable) {
+        SimulatedDisk.setUnreadableBlock(file, block);
+      } else {
+        byte[] bytes = new byte[4096];
+        Arrays.fill(bytes, (byte) 1);
+        file.writeBytes(block * 4096L, ByteBuffer.wrap(bytes));
+      }
+
+      RaftStorage reopened = new RaftStorage(machine.startProcess(), () -> {});
+
+      assertThat(reopened.isDamaged()).as("block %d", block).isFalse();
+      assertThat(reopened.getLog().getLastIndex()).as("block %d", block).isEqualTo(4);
+      machine.killProcess();
+    }
   }
 
   @Test

@@ -74,6 +74,7 @@ class LostDocumentTest {
   void aCorruptHeaderNamesItsDocumentAndDoesNotStopTheGarbageCollection() throws IOException {
     loadAndCorruptDocument(Part.HEADER);
     assertThatThrownBy(() -> store.getDocument(ID, true)).hasMessageContaining("document [id7]");
+    store.setSoleCopy(true);
 
     for (int count = 0; count < 200; count++) {
       store.applyOperations(
