@@ -145,7 +145,7 @@ public final class ReplicationContext {
     this.throttle =
         new RecoveryThrottle(
             scheduler, runtime.getBackgroundBudget(), processorCount, clusterView.getState());
-    this.fileCopies = new FileCopyAdmission(clusterView);
+    this.fileCopies = new FileCopyAdmission(clusterView, options);
     // The other pools have long tasks, behind which a filling disk would be noticed too late.
     this.diskMonitor =
         new DiskMonitor(

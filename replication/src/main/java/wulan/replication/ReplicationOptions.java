@@ -25,6 +25,14 @@ public record ReplicationOptions(
       new ReplicationOptions(
           WriteAheadLog.DEFAULT_SEGMENT_BYTES, 16, 128 << 20, 48 << 20, 128 << 20, 16_384);
 
+  /** The heap of one catch-up: the copies that reading and sending make of its largest document. */
+  private static final long CATCH_UP_BYTES = 96 << 20;
+
+  /** Returns how many catch-ups the node serves at a time, and how many it receives. */
+  public long getMaxCatchUpCount() {
+    return Math.max(1, maxInFlightBytes / CATCH_UP_BYTES);
+  }
+
   /** Returns the defaults with the limits of {@code memory}, and WAL segments of that size. */
   public static ReplicationOptions createForMemory(NodeMemory memory, int segmentBytes) {
     return new ReplicationOptions(

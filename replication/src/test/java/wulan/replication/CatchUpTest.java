@@ -1,5 +1,10 @@
 package wulan.replication;
 
+import static wulan.replication.ShardFixture.createIndexItem;
+import wulan.simulation.SimulatedDisk;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.ShardId;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wulan.replication.ShardFixture.SHARD;
 import static wulan.replication.ShardFixture.createItem;
@@ -61,6 +66,50 @@ final class CatchUpTest {
         .containsExactly("edited", "sold", "filler");
     fixture.runForMillis(200);
     assertThat(first.getStore().countRetainedResources()).isZero();
+  }
+
+  /** Each catch-up has a batch on the heap of both nodes, and this heap has room for one. */
+  @Test
+  void catchUpsOfManyShardsTakeTurns() {
+    List<ShardId> shardIds =
+        IntStream.range(100, 106).mapToObj(uuid -> new ShardId(new IndexUuid(uuid), 0)).toList();
+    shardIds.forEach(shardId -> fixture.createIndex(shardId, List.of(first, second)));
+    shardIds.forEach(shardId -> recovery.writeItem(shardId, createIndexItem("a", "1")));
+    fixture.runForMillis(1000);
+    second.crashNode();
+    shardIds.forEach(
+        shardId -> recovery.writeItem(shardId, createIndexItem("a", "x".repeat(200_000))));
+    recovery.rollOverWal(SHARD);
+
+    second.startNode();
+    fixture.waitUntil(() -> shardIds.stream().allMatch(id -> recovery.isActive(id, second)));
+
+    List<ShardId> readShards =
+        recovery.listMessages(RecoveryMessages.ReadChanges.class).stream()
+            .map(request -> request.header().shardId())
+            .toList();
+    assertThat(readShards).containsAll(shardIds);
+    for (ShardId shardId : shardIds) {
+      assertThat(readShards.subList(readShards.indexOf(shardId), readShards.lastIndexOf(shardId)))
+          .containsOnly(shardId);
+    }
+  }
+
+  @Test
+  void catchUpThatDoesNotFitBesideTheLastCommitBecomesAFileCopy() {
+    recovery.setStoreModel(new StoreModel(20 << 20, 0));
+    fixture.flushCopy(second);
+    second.crashNode();
+    fixture.rollOverWal();
+    fixture.rollOverWal();
+    SimulatedDisk disk = second.machine.getDisk();
+    disk.setCapacity(disk.getUsedBytes() + (2 << 20));
+    recovery.setStoreModel(new StoreModel(1 << 20, 0));
+
+    second.startNode();
+
+    fixture.assertConverges(List.of(first, second));
+    assertThat(recovery.countFileBytes()).isPositive();
   }
 
   /** Heartbeats and witnesses tell an old disk by its WAL position alone. */

@@ -70,6 +70,18 @@ class SharedRepositoryTest {
     assertThat(repository.readRoot().entries()).hasSize(1);
   }
 
+  /** The attempt that made the change can have failed in the fsync after its rename. */
+  @Test
+  void writesTheRootAgainWhenARetryFindsItsChange() throws IOException {
+    Set<Long> runIds = Set.of(first.takeSnapshot().id());
+    repository.dropSnapshots(runIds);
+    String tag = new FileBlobStore(directory).readRegister("root").tag();
+
+    repository.dropSnapshots(runIds);
+
+    assertThat(new FileBlobStore(directory).readRegister("root").tag()).isNotEqualTo(tag);
+  }
+
   @Test
   void deletesNothingOfALaterSnapshotInADelayedSweep() throws IOException {
     repository.dropSnapshots(Set.of(first.takeSnapshot().id()));

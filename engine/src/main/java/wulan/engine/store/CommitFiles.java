@@ -113,6 +113,9 @@ final class CommitFiles {
   void writeCommit(Manifest manifest) throws IOException {
     String name = FILE_PREFIX + ++generation;
     String pendingName = PENDING_PREFIX + name;
+    for (String fileName : manifest.listFileNames()) {
+      directory.writeHeapFile(fileName);
+    }
     writeManifest(manifest, pendingName);
     List<String> newNames =
         manifest.listFileNames().stream().filter(file -> !lastFileNames.contains(file)).toList();

@@ -1,5 +1,6 @@
 package wulan.engine.store;
 
+import wulan.engine.store.file.OverflowBudget;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -143,6 +144,24 @@ final class SegmentCompactor {
     }
   }
 
+  /**
+   * Replaces the tails by a segment on the heap, which is several times smaller. The next commit
+   * writes it to the disk.
+   */
+  void flushTailToHeap(OverflowBudget overflow) throws IOException {
+    flushLock.lock();
+    try (Checkpoint checkpoint = state.sealTailOnHeap(usage, overflow)) {
+      Range range = new Range(checkpoint.listDiskViews().size(), findTailEnd(checkpoint.views()));
+      if (range.from() < range.to()) {
+        mergeRange(checkpoint, range, LossPolicy.NONE, state.getHealth()::ensureOpen, overflow)
+            .close();
+      }
+      usage.releaseSealed();
+    } finally {
+      flushLock.unlock();
+    }
+  }
+
   /** Writes the tail, with any small segments before it. The caller closes the result. */
   FlushedFiles flushFiles(Goal goal, boolean forCommit) throws IOException {
     flushLock.lock();
@@ -186,7 +205,7 @@ final class SegmentCompactor {
           if (pacer == null) {
             mergeRange(checkpoint, range, lossPolicy).close();
           } else {
-            mergeRange(checkpoint, range, lossPolicy, pacer::paceWork).close();
+            mergeRange(checkpoint, range, lossPolicy, pacer::paceWork, null).close();
             pacer.chargeBytes(SegmentView.sumFileBytes(inputs));
           }
         });
@@ -318,7 +337,7 @@ final class SegmentCompactor {
       throws IOException {
     List<SegmentView> views = checkpoint.views();
     int firstTail = checkpoint.listDiskViews().size();
-    int end = views.getLast().content().recordCount() > 0 ? views.size() : views.size() - 1;
+    int end = findTailEnd(views);
     if (firstTail == end) {
       return describeFiles(checkpoint, firstTail, new MergeResult(null, -1));
     }
@@ -337,6 +356,11 @@ final class SegmentCompactor {
         return describeFiles(checkpoint, firstTail, result);
       }
     }
+  }
+
+  /** Returns the index after the last of {@code views}, unless that is an empty tail. */
+  private static int findTailEnd(List<SegmentView> views) {
+    return views.getLast().content().recordCount() > 0 ? views.size() : views.size() - 1;
   }
 
   /** {@code flushed} has replaced the views of {@code checkpoint} from {@code start} on. */
@@ -365,12 +389,12 @@ final class SegmentCompactor {
 
   private MergeResult mergeRange(Checkpoint checkpoint, Range range, LossPolicy lossPolicy)
       throws IOException {
-    return mergeRange(checkpoint, range, lossPolicy, state.getHealth()::ensureOpen);
+    return mergeRange(checkpoint, range, lossPolicy, state.getHealth()::ensureOpen, null);
   }
 
   /** Returns the installed result, which the caller closes. */
   private MergeResult mergeRange(
-      Checkpoint checkpoint, Range range, LossPolicy lossPolicy, IORunnable abortCheck)
+      Checkpoint checkpoint, Range range, LossPolicy lossPolicy, IORunnable abortCheck, @Nullable OverflowBudget overflow)
       throws IOException {
     List<SegmentView> inputs = checkpoint.views().subList(range.from(), range.to());
     SegmentWriter.Task task =
@@ -386,7 +410,7 @@ final class SegmentCompactor {
         ValueAppender.createCollecting(
             files, state.getNextOrigin(), limits.getMaxValueFileBytes(), valueFiles)) {
       SegmentWriter writer = new SegmentWriter(task, lossPolicy, appender, abortCheck);
-      merged = writer.writeSegment(files);
+      merged = writer.writeSegment(files, overflow);
       appender.sealFile();
       if (merged != null) {
         preloader.accept(merged);

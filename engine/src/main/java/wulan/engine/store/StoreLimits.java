@@ -30,11 +30,16 @@ record StoreLimits(
   }
 
   /**
-   * Returns the most bytes of one document's values that a catch-up reads. It has a fixed maximum,
+   * Returns the most bytes of one document's head and new values that a catch-up reads. It has a fixed maximum,
    * because the receiver can have a smaller heap.
    */
   long getMaxCatchUpValueBytes() {
     return Math.min(32 << 20, heapBytes / 16);
+  }
+
+  /** Returns the heap for the segments and values that a full disk has refused. */
+  long getOverflowBytes() {
+    return heapBytes / 8 * 3;
   }
 
   long getMaxValueFileBytes() {

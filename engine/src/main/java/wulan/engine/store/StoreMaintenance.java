@@ -1,5 +1,6 @@
 package wulan.engine.store;
 
+import wulan.engine.store.file.OverflowBudget;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.io.Closeable;
@@ -73,6 +74,7 @@ final class StoreMaintenance implements Closeable {
   private final BackgroundBudget budget;
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicLong pinnedBytes = new AtomicLong();
+  private final OverflowBudget overflow;
   private final Semaphore largeWritePermits;
   private final Set<Shard> shards = ConcurrentHashMap.newKeySet();
 
@@ -103,6 +105,7 @@ final class StoreMaintenance implements Closeable {
     this.budget = budget;
     this.formatVersion = formatVersion;
     this.limits = limits;
+    overflow = new OverflowBudget(memory.heap, limits.getOverflowBytes());
     largeWritePermits =
         new Semaphore(Math.clamp(limits.tailBudgetBytes() / LARGE_WRITE_BYTES, 1, 64));
     int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
@@ -343,7 +346,11 @@ final class StoreMaintenance implements Closeable {
       lastWriteTick = tick;
       idleCheckPending = true;
       if (isFlushOverdue()) {
-        compactor.flushTail(getGoal(), this::isFlushOverdue);
+        try {
+          compactor.flushTail(getGoal(), this::isFlushOverdue);
+        } catch (StoreRefusedException _) {
+          compactor.flushTailToHeap(overflow);
+        }
         scheduleMerge();
       } else if (usage.getActiveBytes() > MAX_TAIL_BYTES
           || (usage.getActiveDocCount() > getMaxTailDocCount() && isSearched())) {
@@ -416,8 +423,10 @@ final class StoreMaintenance implements Closeable {
 
     private boolean isFlushOverdue() {
       long bytes = usage.getUnflushedBytes();
+      // The tails leave half of their heap to the files that the disk has refused.
+      long nodeBytes = usedBytes.get() + Math.min(overflow.getUsedBytes(), limits.tailBudgetBytes());
       return bytes > 3 * MAX_TAIL_BYTES
-          || (usedBytes.get() > 2 * limits.tailBudgetBytes()
+          || (nodeBytes > 2 * limits.tailBudgetBytes()
               && bytes * shards.size() > limits.tailBudgetBytes());
     }
 

@@ -48,7 +48,7 @@ final class StoreOperationReader implements ShardStore.OperationReader {
   /**
    * Takes ownership of {@code checkpoint}.
    *
-   * @param maxCatchUpValueBytes the most bytes of large values in one write, or {@link #SCAN}
+   * @param maxCatchUpValueBytes the most bytes of the head and the large values of one write, or {@link #SCAN}
    */
   StoreOperationReader(
       Checkpoint checkpoint, long afterSeqNo, long maxCatchUpValueBytes, boolean tombstonesOnly) {
@@ -152,10 +152,10 @@ final class StoreOperationReader implements ShardStore.OperationReader {
       return header.withSource(
           stored.readRequestedSource(checkpoint.segments().getValues(), selector));
     }
-    long valueBytes = stored.sumValueLengthsAfter(afterSeqNo);
+    long valueBytes = stored.getHeadLength() + stored.sumValueLengthsAfter(afterSeqNo);
     if (valueBytes > maxCatchUpValueBytes) {
       throw new StoreRefusedException(
-          "document [%s] has %d bytes of new values, and a catch-up sends at most %d at a time"
+          "document [%s] has %d bytes in its head and new values, and a catch-up sends at most %d at a time"
               .formatted(header.id(), valueBytes, maxCatchUpValueBytes));
     }
     return header.withSource(stored.readValuesAfter(checkpoint.segments().getValues(), afterSeqNo));

@@ -1,5 +1,6 @@
 package wulan.engine.store;
 
+import wulan.engine.store.file.OverflowBudget;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,6 +49,11 @@ final class StoreState {
   private volatile long uncommittedValueBytes;
 
   private volatile boolean soleCopy;
+
+  /** The unwritten values that count against {@link #overflow}, and not as a part of the tail. */
+  private long overflowValueBytes;
+
+  private @Nullable OverflowBudget overflow;
 
   /** Takes its own references to {@code committed} and {@code values}. */
   StoreState(
@@ -207,7 +213,8 @@ final class StoreState {
     elapsedMillis = operations.getLast().elapsedMillis();
     uncommittedValueBytes = appender.getUncommittedBytes();
     tail.setGrowthListener(usage.getGrowthListener());
-    usage.updateTail(tail.getMemoryBytes() + appender.getUnwrittenBytes(), tail.getDocCount());
+    releaseWrittenValues();
+    usage.updateTail(tail.getMemoryBytes() + appender.getUnwrittenBytes() - overflowValueBytes, tail.getDocCount());
   }
 
   /** Returns the name of a value file that the caller is to sync now, or null. */
@@ -257,6 +264,29 @@ final class StoreState {
       appender.prepareCommit();
       uncommittedValueBytes = 0;
     }
+    releaseWrittenValues();
+    return replaceTail(usage);
+  }
+
+  /** Like {@link #sealTail}, but the values that the disk has refused stay in {@code budget}. */
+  synchronized Checkpoint sealTailOnHeap(TailUsage usage, OverflowBudget budget)
+      throws IOException {
+    health.ensureOpen();
+    releaseWrittenValues();
+    budget.reserveBytes(appender.getUnwrittenBytes() - overflowValueBytes);
+    overflow = budget;
+    overflowValueBytes = appender.getUnwrittenBytes();
+    return replaceTail(usage);
+  }
+
+  private void releaseWrittenValues() {
+    if (overflow != null && overflowValueBytes > appender.getUnwrittenBytes()) {
+      overflow.releaseBytes(overflowValueBytes - appender.getUnwrittenBytes());
+      overflowValueBytes = appender.getUnwrittenBytes();
+    }
+  }
+
+  private Checkpoint replaceTail(TailUsage usage) throws IOException {
     Checkpoint checkpoint = createCheckpoint();
     if (tail.getRecordCount() > 0) {
       tail.setReleaseListener(usage.sealTail());
@@ -331,6 +361,7 @@ final class StoreState {
     if (health.markClosed()) {
       feed.close();
       IOUtils.closeWhileHandlingException(appender);
+      releaseWrittenValues();
       snapshot.close();
       segments.close();
     }

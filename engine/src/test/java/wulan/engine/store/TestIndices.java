@@ -46,7 +46,7 @@ public final class TestIndices {
   static final ShardId SHARD_ID = new ShardId(new IndexUuid(-7), 3);
 
   static final long VALUE_FILE_BYTES = 32 << 10;
-  private static final IndexSchemas SCHEMAS = new IndexSchemas();
+  static final IndexSchemas SCHEMAS = new IndexSchemas();
 
   private TestIndices() {}
 

@@ -1,5 +1,6 @@
 package wulan.replication.recovery;
 
+import wulan.runtime.Cancellable;
 import java.io.IOException;
 import java.util.List;
 import wulan.engineapi.store.Operation;
@@ -16,11 +17,14 @@ import wulan.runtime.Callback;
 import wulan.runtime.ShardId;
 
 /**
- * Serves the changes of a primary's store after one sequence number to one copy. Data loop only.
+ * Serves the changes of a primary's store after one sequence number to one copy, once it is
+ * admitted. It has one batch on the heap at a time. Data loop only.
  */
 final class CatchUpSource implements RecoverySource.Transfer {
   /** Indexing more new documents than this costs more than copying the files. */
   private static final long MAX_MOSTLY_NEW_DOCUMENT_COUNT = 10_000;
+
+  private static final ChangeBatch EMPTY_BATCH = new ChangeBatch(List.of(), 0, 0);
 
   final long afterSeqNo;
 
@@ -35,13 +39,17 @@ final class CatchUpSource implements RecoverySource.Transfer {
   /** The store must have applied this before it is read, so that the copy gains on the log. */
   private final long minSeqNo;
 
+  private final Cancellable slot;
+
+  private boolean admitted;
   private boolean opening;
-  private ChangeBatch batch = new ChangeBatch(List.of(), 0, 0);
+  private ChangeBatch batch = EMPTY_BATCH;
 
   /** The index of {@link #batch}, and of the batch that was last requested from the store. */
   private long batchIndex = -1;
 
   private long readBatchIndex = -1;
+  private long sentSeqNo = -1;
 
   /**
    * @param prefersFiles whether to refuse a copy that lacks most of a large shard
@@ -63,14 +71,21 @@ final class CatchUpSource implements RecoverySource.Transfer {
     this.reader = new TransferResource<>(context, shardId);
     this.minSeqNo = Math.max(afterSeqNo, log.getCommitPoint());
     store.requestApply(minSeqNo);
+    slot =
+        context.fileCopies.outgoingCatchUps.requestSlot(
+            () -> {
+              admitted = true;
+              openIfApplied();
+            });
   }
 
-  /** Returns the last operation of the current batch, or -1 if it has none. */
+  /** Returns the last operation of the last batch, or -1 if it has none. */
   long getSentSeqNo() {
-    return batch.operations().isEmpty() ? -1 : batch.operations().getLast().seqNo();
+    return sentSeqNo;
   }
 
   void describeChanges(Callback<ChangeRange> reply) {
+    context.fileCopies.admitWaiting();
     openIfApplied();
     reader.awaitResource(
         () -> true,
@@ -84,7 +99,7 @@ final class CatchUpSource implements RecoverySource.Transfer {
   }
 
   void readBatch(long requestedIndex, Callback<ChangeBatch> reply) {
-    if (requestedIndex != batchIndex && requestedIndex != batchIndex + 1) {
+    if (requestedIndex < readBatchIndex || requestedIndex > batchIndex + 1) {
       throw TransferResource.createEndedFailure(shardId);
     }
     reader.awaitResource(
@@ -93,6 +108,7 @@ final class CatchUpSource implements RecoverySource.Transfer {
             opened -> {
               if (requestedIndex > readBatchIndex) {
                 readBatchIndex = requestedIndex;
+                batch = EMPTY_BATCH; // The target has it, and the next one needs its heap.
                 readNextBatch(opened);
               }
               reader.awaitResource(
@@ -104,15 +120,19 @@ final class CatchUpSource implements RecoverySource.Transfer {
   public void handleTick() {
     openIfApplied();
     reader.handleTick();
+    if (reader.isEnded()) {
+      slot.cancelTask();
+    }
   }
 
   @Override
   public void close() {
+    slot.cancelTask();
     reader.close();
   }
 
   private void openIfApplied() {
-    if (!opening && store.getAppliedSeqNo() >= minSeqNo) {
+    if (admitted && !opening && store.getAppliedSeqNo() >= minSeqNo) {
       opening = true;
       store.runTask(context.backgroundExecutor, this::openOperations, reader);
     }
@@ -148,6 +168,11 @@ final class CatchUpSource implements RecoverySource.Transfer {
         () -> {
           batch = next;
           batchIndex++;
+          sentSeqNo = operations.isEmpty() ? -1 : operations.getLast().seqNo();
+          if (operations.isEmpty()) {
+            slot.cancelTask();
+            context.fileCopies.outgoingCatchUps.admitWaiting();
+          }
           reader.updateProgress();
         });
   }

@@ -1,5 +1,7 @@
 package wulan.replication.recovery;
 
+import wulan.runtime.disk.Disk;
+import wulan.runtime.Cancellable;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -29,6 +31,9 @@ import wulan.state.index.IndexState;
 public final class CatchUpTarget extends RecoveryTarget {
   private static final long STATE_TIMEOUT_NANOS = Nanos.ofSeconds(30);
 
+  /** About the most that a store writes at once for its applied operations and the next batch. */
+  private static final long MAX_UNWRITTEN_BYTES = 32 << 20;
+
   private final ShardStore store;
   private @Nullable ChangeRange range;
   private @Nullable IndexMetadata index;
@@ -37,6 +42,7 @@ public final class CatchUpTarget extends RecoveryTarget {
   private @Nullable ChangeBatch receivedBatch;
 
   private long nextBatchIndex;
+  private Cancellable slot = () -> {};
 
   /** Takes ownership of the open {@code store}. */
   public CatchUpTarget(
@@ -51,6 +57,17 @@ public final class CatchUpTarget extends RecoveryTarget {
 
   @Override
   public void startRecovery() {
+    slot = context.fileCopies.incomingCatchUps.requestSlot(this::openChanges);
+    context.fileCopies.admitWaiting();
+  }
+
+  @Override
+  void releaseReservations() {
+    slot.cancelTask();
+    context.fileCopies.admitWaiting();
+  }
+
+  private void openChanges() {
     callSource(
         new RecoveryMessages.OpenChanges(header, store.getLastCommit().seqNo()),
         Callback.createCallback(this::awaitMapping, this::handleSourceFailure));
@@ -65,6 +82,7 @@ public final class CatchUpTarget extends RecoveryTarget {
     receivedBatch = null;
     List<Operation> operations = batch.operations();
     if (operations.isEmpty()) {
+      releaseReservations();
       commitChanges(requireNonNull(range));
       return;
     }
@@ -72,9 +90,12 @@ public final class CatchUpTarget extends RecoveryTarget {
     runOnDisk(
         () -> {
           store.applyCatchUp(batchIndex, operations);
-          return Unit.INSTANCE;
+          return context.disk.getUsage();
         },
-        _ -> copiedBytes += batch.bytes());
+        usage -> {
+          copiedBytes += batch.bytes();
+          checkFreeSpace(usage);
+        });
     context.throttle.awaitReceivePermit(
         header.shardId(), batch.bytes(), batch.throttledBytes(), this::requestBatch);
   }
@@ -83,6 +104,20 @@ public final class CatchUpTarget extends RecoveryTarget {
   void closeResources(Outcome ended) throws IOException {
     if (!(ended instanceof CaughtUp)) {
       store.close();
+    }
+  }
+
+  /**
+   * The files of the last commit stay until the catch-up ends, but a file copy can replace them. So
+   * a catch-up ends before it takes the node to the flood stage, which would stop other shards.
+   */
+  private void checkFreeSpace(Disk.Usage usage) {
+    long availableBytes = context.fileCopies.computeAvailableBytes(usage);
+    if (availableBytes < Math.min(copiedBytes, MAX_UNWRITTEN_BYTES)) {
+      endRecovery(
+          new NeedsFiles(
+              "%d bytes are available below the flood-stage watermark after %d bytes of changes"
+                  .formatted(Math.max(0, availableBytes), copiedBytes)));
     }
   }
 
@@ -110,7 +145,7 @@ public final class CatchUpTarget extends RecoveryTarget {
   }
 
   private void requestBatch() {
-    if (context.diskMonitor.isAtFloodStage()) {
+    if (nextBatchIndex == 0 && context.diskMonitor.isAtFloodStage()) {
       abortRecovery(StoreFailures.createRefusal("the disk is at the flood stage"));
       return;
     }

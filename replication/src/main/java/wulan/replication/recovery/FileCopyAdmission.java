@@ -1,5 +1,8 @@
 package wulan.replication.recovery;
 
+import wulan.replication.ReplicationOptions;
+import java.util.function.LongSupplier;
+import java.util.List;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import wulan.runtime.Cancellable;
@@ -9,13 +12,19 @@ import wulan.state.settings.ClusterSettings;
 
 /**
  * Admits the file copies from and to this node by their number, and the incoming ones also by the
- * disk space that they still need. Data loop only.
+ * disk space that they still need. It also admits the recoveries that hold batches of operations on
+ * the heap, by a number that the heap has room for. Data loop only.
  */
 public final class FileCopyAdmission {
-  /** A first-in, first-out semaphore with {@code node_concurrent_recoveries} permits. */
-  final class Slots {
+  /** A first-in, first-out semaphore. */
+  static final class Slots {
+    private final LongSupplier limit;
     private final Deque<Request> waitingRequests = new ArrayDeque<>();
     private int usedCount;
+
+    private Slots(LongSupplier limit) {
+      this.limit = limit;
+    }
 
     private final class Request implements Cancellable {
       private final Runnable onAdmitted;
@@ -43,10 +52,8 @@ public final class FileCopyAdmission {
       return request;
     }
 
-    private void admitWaiting() {
-      while (!waitingRequests.isEmpty()
-          && usedCount
-              < ClusterSettings.NODE_CONCURRENT_RECOVERIES.getValue(clusterView.getState())) {
+    void admitWaiting() {
+      while (!waitingRequests.isEmpty() && usedCount < limit.getAsLong()) {
         Request request = waitingRequests.remove();
         request.admitted = true;
         usedCount++;
@@ -56,20 +63,32 @@ public final class FileCopyAdmission {
   }
 
   // A target takes its incoming slot before the source's outgoing one, so they cannot deadlock.
-  final Slots incoming = new Slots();
-  final Slots outgoing = new Slots();
+  final Slots incoming;
+  final Slots outgoing;
+  final Slots incomingCatchUps;
+  final Slots outgoingCatchUps;
+
+  /** The batches that have been read from the WAL, until the throttle lets them be sent. */
+  final Slots logReads;
 
   private final ClusterView clusterView;
   private long reservedBytes;
 
-  public FileCopyAdmission(ClusterView clusterView) {
+  public FileCopyAdmission(ClusterView clusterView, ReplicationOptions options) {
     this.clusterView = clusterView;
+    LongSupplier fileCopyCount =
+        () -> ClusterSettings.NODE_CONCURRENT_RECOVERIES.getValue(clusterView.getState());
+    incoming = new Slots(fileCopyCount);
+    outgoing = new Slots(fileCopyCount);
+    incomingCatchUps = new Slots(options::getMaxCatchUpCount);
+    outgoingCatchUps = new Slots(options::getMaxCatchUpCount);
+    logReads = new Slots(options::getMaxCatchUpCount);
   }
 
   /** Grants the free slots. */
   public void admitWaiting() {
-    incoming.admitWaiting();
-    outgoing.admitWaiting();
+    List.of(incoming, outgoing, incomingCatchUps, outgoingCatchUps, logReads)
+        .forEach(Slots::admitWaiting);
   }
 
   /** Returns the bytes that the admitted file copies have yet to write. */

@@ -1,5 +1,6 @@
 package wulan.replication.recovery;
 
+import wulan.runtime.Cancellable;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ public final class ReplicaRecovery {
   private final ReplicaProgress progress;
   private WriteCredit credit;
   private boolean readingLog;
+  private Cancellable readSlot = () -> {};
 
   public ReplicaRecovery(ReplicationContext context, TermState term, ReplicaProgress progress) {
     this.context = context;
@@ -107,6 +109,21 @@ public final class ReplicaRecovery {
       return;
     }
     readingLog = true;
+    if (progress.isRequiredForCommit()) {
+      readBatch(firstSeqNo, lastSeqNo, onEntries);
+      return;
+    }
+    readSlot =
+        context.fileCopies.logReads.requestSlot(() -> readBatch(firstSeqNo, lastSeqNo, onEntries));
+    context.fileCopies.logReads.admitWaiting();
+  }
+
+  /** The log and the session can have changed while the read waited for its slot. */
+  private void readBatch(long firstSeqNo, long lastSeqNo, Consumer<List<LogEntry>> onEntries) {
+    if (firstSeqNo < term.log.getFirstSeqNo() || lastSeqNo > term.log.getLastSeqNo()) {
+      context.scheduler.executeTask(() -> finishRead(this::switchToRecovery));
+      return;
+    }
     context.backgroundExecutor.submitTask(
         term.log.prepareRead(firstSeqNo, lastSeqNo),
         Callback.createCallback(
@@ -128,6 +145,8 @@ public final class ReplicaRecovery {
 
   private void finishRead(Runnable action) {
     readingLog = false;
+    readSlot.cancelTask();
+    context.fileCopies.logReads.admitWaiting();
     if (!progress.isClosed() && progress.isStreaming()) {
       action.run();
     }

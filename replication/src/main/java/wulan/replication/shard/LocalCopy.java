@@ -155,6 +155,9 @@ public final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy
       primary.handleTick();
     }
     if (lifecycle.getState() instanceof Open(StoreDriver driver)) {
+      if (isInSync()) {
+        lifecycle.recordInSync();
+      }
       driver.handleTick(nowNanos);
     }
     waiters.failExpired(

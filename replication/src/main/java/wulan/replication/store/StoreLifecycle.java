@@ -116,6 +116,9 @@ public final class StoreLifecycle {
 
   private int openCount;
 
+  /** The end of the log when the store was last opened. */
+  private long replayEndSeqNo = -1;
+
   private boolean storeMissing;
 
   private @Nullable CommitPosition mismatchedCommit;
@@ -334,7 +337,10 @@ public final class StoreLifecycle {
 
   /** Ends any recovery of the open store, and deletes what unfinished file copies have left. */
   public void recordInSync() {
-    failures.resetRetryDelay();
+    // A store that fails during each replay would otherwise be opened again without a backoff.
+    if (state instanceof Open(StoreDriver open) && open.getAppliedSeqNo() >= replayEndSeqNo) {
+      failures.resetRetryDelay();
+    }
     completedTransfers = null;
     failedCatchUpCount = 0;
     if (mayHaveReceivedFiles && state instanceof Open(StoreDriver driver)) {
@@ -418,6 +424,7 @@ public final class StoreLifecycle {
     StoreDriver driver = new StoreDriver(context, shardId, log, opened.store, index, listener);
     state = new Open(driver);
     openCount++;
+    replayEndSeqNo = log.getLastSeqNo();
     driver.advanceStore();
     listener.onStableState();
   }
@@ -455,8 +462,7 @@ public final class StoreLifecycle {
   private void endRecovery(NodeIdentity source, Header header, RecoveryTarget.Outcome outcome) {
     lastRecovery = findRecovery();
     if (state instanceof Recovering(CatchUpTarget _)
-        && outcome instanceof RecoveryTarget.StoreFailed(WulanException cause)
-        && !cause.hasType(StoreFailures.REFUSED)) {
+        && outcome instanceof RecoveryTarget.StoreFailed) {
       failedCatchUpCount++;
     }
     if (outcome instanceof RecoveryTarget.CaughtUp || outcome instanceof RecoveryTarget.Installed) {

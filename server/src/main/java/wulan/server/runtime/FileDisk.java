@@ -29,6 +29,9 @@ public record FileDisk(Path directory, @Nullable DiskReserve reserve, boolean du
   private static final Set<String> COPY_ON_WRITE_TYPES = Set.of("apfs", "bcachefs", "btrfs", "zfs");
   private static final int RESERVE_FILE_COUNT = 64;
 
+  /** The subdirectories of a data directory that can be file systems of their own. */
+  private static final List<String> MOUNT_NAMES = List.of("wal", "shards");
+
   public FileDisk(Path directory) {
     this(directory, null, true);
   }
@@ -124,7 +127,22 @@ public record FileDisk(Path directory, @Nullable DiskReserve reserve, boolean du
 
   @Override
   public Usage getUsage() throws IOException {
-    FileStore store = Files.getFileStore(directory);
+    Usage usage = measureFileSystem(directory);
+    for (String name : MOUNT_NAMES) {
+      if (Files.isDirectory(directory.resolve(name))) {
+        Usage other = measureFileSystem(directory.resolve(name));
+        usage = computeFreeShare(other) < computeFreeShare(usage) ? other : usage;
+      }
+    }
+    return usage;
+  }
+
+  private static double computeFreeShare(Usage usage) {
+    return (double) usage.freeBytes() / Math.max(1, usage.totalBytes());
+  }
+
+  private static Usage measureFileSystem(Path path) throws IOException {
+    FileStore store = Files.getFileStore(path);
     // As in df, reserved blocks count neither as used nor as free.
     long usedBytes = store.getTotalSpace() - store.getUnallocatedSpace();
     long freeBytes = store.getUsableSpace();

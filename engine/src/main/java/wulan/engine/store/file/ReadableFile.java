@@ -1,5 +1,7 @@
 package wulan.engine.store.file;
 
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -20,16 +22,20 @@ public final class ReadableFile implements ByteSource, Closeable {
 
   private final StoreDirectory directory;
   private final String name;
-  private final FileChannel channel;
+  private final @Nullable HeapFile heapFile;
+
+  /** Null until {@link #heapFile} has moved to the disk. */
+  private volatile @Nullable FileChannel channel;
+
+  private boolean closed;
 
   /** Throws {@link CorruptDataException} if the file is missing. */
   public ReadableFile(StoreDirectory directory, String name) throws IOException {
     this.directory = directory;
     this.name = name;
-    try {
-      channel = FileChannel.open(directory.getPath().resolve(name));
-    } catch (NoSuchFileException _) {
-      throw new CorruptDataException(this + " is missing");
+    heapFile = directory.findHeapFile(name);
+    if (heapFile == null) {
+      openChannel();
     }
   }
 
@@ -56,7 +62,7 @@ public final class ReadableFile implements ByteSource, Closeable {
   }
 
   public long readLength() throws IOException {
-    return channel.size();
+    return heapFile != null ? heapFile.getLength() : getChannel().size();
   }
 
   /** Like {@link #readFully}, into a new array. */
@@ -83,7 +89,8 @@ public final class ReadableFile implements ByteSource, Closeable {
     for (long position = offset; target.hasRemaining(); ) {
       int count;
       try {
-        count = directory.readFile(name, channel, target, position);
+        count = heapFile == null ? 0 : heapFile.readBytes(target, position);
+        count = count != 0 ? count : directory.readFile(name, getChannel(), target, position);
       } catch (ClosedChannelException exception) {
         throw new IOException(this + " is closed", exception);
       } catch (IOException exception) {
@@ -99,12 +106,32 @@ public final class ReadableFile implements ByteSource, Closeable {
   }
 
   @Override
-  public void close() throws IOException {
-    channel.close();
+  public synchronized void close() throws IOException {
+    closed = true;
+    IOUtils.close(channel);
   }
 
   @Override
   public String toString() {
     return directory.getPath().resolve(name).toString();
+  }
+
+  private FileChannel getChannel() throws IOException {
+    FileChannel current = channel;
+    return current != null ? current : openChannel();
+  }
+
+  private synchronized FileChannel openChannel() throws IOException {
+    if (closed) {
+      throw new ClosedChannelException();
+    }
+    FileChannel current = channel;
+    try {
+      current = current != null ? current : FileChannel.open(directory.getPath().resolve(name));
+    } catch (NoSuchFileException _) {
+      throw new CorruptDataException(this + " is missing");
+    }
+    channel = current;
+    return current;
   }
 }

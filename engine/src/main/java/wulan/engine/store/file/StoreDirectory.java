@@ -1,5 +1,7 @@
 package wulan.engine.store.file;
 
+import wulan.engineapi.store.StoreRefusedException;
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -24,6 +26,8 @@ public class StoreDirectory {
 
   /** For each file, the number of open handles that this or an earlier store has references to. */
   private Map<String, Integer> openCounts = new ConcurrentHashMap<>();
+
+  private final Map<String, HeapFile> heapFiles = new ConcurrentHashMap<>();
 
   public StoreDirectory(Path path) {
     this.path = path;
@@ -56,6 +60,37 @@ public class StoreDirectory {
 
   final void addOpenCount(String name, int delta) {
     openCounts.merge(name, delta, (count, added) -> count + added == 0 ? null : count + added);
+  }
+
+  /** Makes the new {@link BlockFile} {@code name} stay on the heap until {@link #writeHeapFile}. */
+  public final void addHeapFile(String name, OverflowBudget budget) {
+    heapFiles.put(name, new HeapFile(budget));
+  }
+
+  final @Nullable HeapFile findHeapFile(String name) {
+    return heapFiles.get(name);
+  }
+
+  /** Moves the file {@code name} to the disk, without a sync, if it is on the heap. */
+  public final void writeHeapFile(String name) throws IOException {
+    HeapFile file = heapFiles.get(name);
+    if (file == null) {
+      return;
+    }
+    try (OutputStream output = createFile(name)) {
+      file.copyTo(output);
+    } catch (IOException exception) {
+      Files.deleteIfExists(path.resolve(name));
+      throw new StoreRefusedException(
+          "cannot write %s: %s".formatted(path.resolve(name), exception));
+    }
+    heapFiles.remove(name);
+    file.markWritten();
+  }
+
+  final void releaseHeapFiles() {
+    heapFiles.values().forEach(HeapFile::releaseBudget);
+    heapFiles.clear();
   }
 
   public final Path getPath() {
@@ -100,6 +135,10 @@ public class StoreDirectory {
 
   /** Deletes the file or subdirectory {@code name}, if it exists. */
   public void deleteFile(String name) throws IOException {
+    HeapFile file = heapFiles.remove(name);
+    if (file != null) {
+      file.releaseBudget();
+    }
     IOUtils.rm(path.resolve(name));
   }
 

@@ -115,5 +115,6 @@ public final class StoreFiles {
 
   public synchronized void close() {
     closed = true;
+    directory.releaseHeapFiles();
   }
 }

@@ -15,9 +15,15 @@ public final class SyncingStream extends FilterOutputStream {
   private final SyncSchedule schedule = new SyncSchedule();
 
   public SyncingStream(StoreDirectory directory, String name) throws IOException {
-    super(directory.createFile(name));
+    super(createOutput(directory, name));
     this.directory = directory;
     this.name = name;
+  }
+
+  private static OutputStream createOutput(StoreDirectory directory, String name)
+      throws IOException {
+    HeapFile file = directory.findHeapFile(name);
+    return file != null ? file : directory.createFile(name);
   }
 
   /** Writes a range of {@code bytes} to the stream of a file. */
@@ -47,7 +53,7 @@ public final class SyncingStream extends FilterOutputStream {
   public void write(byte[] bytes, int offset, int length) throws IOException {
     checksums.appendBytes(bytes, offset, length);
     writeRange(out, bytes, offset, length);
-    if (schedule.pollDueSync(getLength())) {
+    if (!(out instanceof HeapFile) && schedule.pollDueSync(getLength())) {
       directory.syncFile(name);
     }
   }

@@ -1,5 +1,6 @@
 package wulan.engine.store.segment;
 
+import wulan.engine.store.file.OverflowBudget;
 import wulan.runtime.codec.Feature;
 import static java.util.Objects.requireNonNull;
 
@@ -92,6 +93,12 @@ public final class SegmentWriter {
 
   /** Returns the open segment, which is not yet durable, or null if no record is kept. */
   public @Nullable DiskSegment writeSegment(StoreFiles files) throws IOException {
+    return writeSegment(files, null);
+  }
+
+  /** Like {@link #writeSegment(StoreFiles)}, but on the heap unless {@code overflow} is null. */
+  public @Nullable DiskSegment writeSegment(StoreFiles files, @Nullable OverflowBudget overflow)
+      throws IOException {
     for (int index = 0; index < task.inputs().size(); index++) {
       keptRecords.add(selectRecords(index));
     }
@@ -101,6 +108,9 @@ public final class SegmentWriter {
     DictionarySelector.Selection selection =
         task.dictionaries().selectDictionary(task.olderSegments(), task.inputs());
     String name = StoreFiles.createFileName("segment");
+    if (overflow != null) {
+      files.getDirectory().addHeapFile(name, overflow);
+    }
     try (BlockFileWriter writer =
         new BlockFileWriter(files.getDirectory(), name, SegmentLayout.FORMAT)) {
       int[][] docMaps = writeIndex(writer);

@@ -1,0 +1,81 @@
+package wulan.engine.store.file;
+
+import static java.util.Objects.requireNonNull;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The content of a file for which the disk has no space. One thread writes it, and any thread reads
+ * it after that.
+ */
+final class HeapFile extends OutputStream {
+  private final OverflowBudget budget;
+
+  /** By offset; null once the file is on the disk. */
+  private volatile @Nullable NavigableMap<Long, byte[]> chunks;
+
+  private volatile long length;
+  private long reservedBytes;
+
+  HeapFile(OverflowBudget budget) {
+    this.budget = budget;
+    chunks = new TreeMap<>();
+  }
+
+  long getLength() {
+    return length;
+  }
+
+  @Override
+  public void write(int value) throws IOException {
+    write(new byte[] {(byte) value}, 0, 1);
+  }
+
+  @Override
+  public synchronized void write(byte[] bytes, int offset, int count) throws IOException {
+    budget.reserveBytes(count);
+    reservedBytes += count;
+    requireNonNull(chunks).put(length, Arrays.copyOfRange(bytes, offset, offset + count));
+    length = reservedBytes;
+  }
+
+  /**
+   * Copies some bytes from {@code offset} on, and returns their count, or -1 at the end. Returns 0
+   * if the file has moved to the disk.
+   */
+  int readBytes(ByteBuffer target, long offset) {
+    NavigableMap<Long, byte[]> current = chunks;
+    if (current == null || offset >= length) {
+      return current == null ? 0 : -1;
+    }
+    Map.Entry<Long, byte[]> chunk = requireNonNull(current.floorEntry(offset));
+    int start = (int) (offset - chunk.getKey());
+    int count = Math.min(target.remaining(), chunk.getValue().length - start);
+    target.put(chunk.getValue(), start, count);
+    return count;
+  }
+
+  void copyTo(OutputStream output) throws IOException {
+    for (byte[] chunk : requireNonNull(chunks).values()) {
+      output.write(chunk);
+    }
+  }
+
+  /** Drops the content, which readers find on the disk from now on. */
+  void markWritten() {
+    chunks = null;
+    releaseBudget();
+  }
+
+  /** Ends the reservation. The readers that are still open keep the content. */
+  synchronized void releaseBudget() {
+    budget.releaseBytes(reservedBytes);
+    reservedBytes = 0;
+  }
+}
