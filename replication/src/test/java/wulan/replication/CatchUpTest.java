@@ -75,7 +75,7 @@ final class CatchUpTest {
         IntStream.range(100, 106).mapToObj(uuid -> new ShardId(new IndexUuid(uuid), 0)).toList();
     shardIds.forEach(shardId -> fixture.createIndex(shardId, List.of(first, second)));
     shardIds.forEach(shardId -> recovery.writeItem(shardId, createIndexItem("a", "1")));
-    fixture.runForMillis(1000);
+    shardIds.forEach(shardId -> recovery.writeItem(shardId, createIndexItem("b", "1")));
     second.crashNode();
     shardIds.forEach(
         shardId -> recovery.writeItem(shardId, createIndexItem("a", "x".repeat(200_000))));
@@ -97,19 +97,19 @@ final class CatchUpTest {
 
   @Test
   void catchUpThatDoesNotFitBesideTheLastCommitBecomesAFileCopy() {
-    recovery.setStoreModel(new StoreModel(20 << 20, 0));
     fixture.flushCopy(second);
     second.crashNode();
     fixture.rollOverWal();
-    fixture.rollOverWal();
+    recovery.rollOverWal(SHARD);
     SimulatedDisk disk = second.machine.getDisk();
-    disk.setCapacity(disk.getUsedBytes() + (2 << 20));
-    recovery.setStoreModel(new StoreModel(1 << 20, 0));
+    disk.setCapacity(disk.getUsedBytes() + (1 << 20));
 
     second.startNode();
 
+    fixture.waitUntil(() -> !recovery.listMessages(RecoveryMessages.ListFiles.class).isEmpty());
+    assertThat(recovery.listMessages(RecoveryMessages.OpenChanges.class)).hasSize(1);
+    disk.setCapacity(1 << 30);
     fixture.assertConverges(List.of(first, second));
-    assertThat(recovery.countFileBytes()).isPositive();
   }
 
   /** Heartbeats and witnesses tell an old disk by its WAL position alone. */

@@ -71,6 +71,20 @@ final class FullDiskTest {
   }
 
   @Test
+  void staleCopyAtTheFloodStageIsReturnedToTheMaster() {
+    second.crashNode();
+    fixture.putDocument("a", "2");
+    SimulatedDisk disk = second.machine.getDisk();
+    disk.setCapacity(disk.getUsedBytes() + STORE_BYTES / 100);
+
+    second.startNode();
+
+    fixture.waitUntil(() -> fixture.getCopy(second) == null);
+    fixture.runForMillis(5000);
+    assertThat(recovery.listFiles(second)).isNotEmpty();
+  }
+
+  @Test
   void watermarkFollowsItsSetting() {
     first.machine.getDisk().setCapacity(LARGE_CAPACITY_BYTES);
     fixture.runForMillis(1500);

@@ -96,6 +96,7 @@ class JobResumptionTest {
             createState(),
             TermHistory.EMPTY.extendHistory(1, 0),
             false,
+            false,
             Map.of(),
             () -> 0);
 

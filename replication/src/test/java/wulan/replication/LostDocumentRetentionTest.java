@@ -69,6 +69,28 @@ final class LostDocumentRetentionTest {
     assertThat(recovery.listFiles(oldReplica)).isEmpty();
   }
 
+  @Test
+  void replicaIsRebuiltIfItsPrimaryHasALostDocumentIntact() {
+    oldReplica.getStore().markDocumentLost("lost");
+
+    fixture.waitUntil(() -> fixture.getCopy(oldReplica) == null);
+
+    fixture.addCopy(oldReplica, null);
+    fixture.assertConverges(List.of(primary, oldReplica));
+    assertThat(oldReplica.getStore().listLostDocuments()).isEmpty();
+  }
+
+  @Test
+  void replicaStaysWhileItsPrimaryHasTheSameLostDocument() {
+    fixture.refreshShard();
+    primary.getStore().markDocumentLost("lost");
+    oldReplica.getStore().markDocumentLost("lost");
+
+    fixture.runForMillis(60_000);
+
+    assertThat(fixture.isActive(oldReplica)).isTrue();
+  }
+
   private void unassignReplica() {
     oldReplica.crashNode();
     recovery.rollOverWal(SHARD);

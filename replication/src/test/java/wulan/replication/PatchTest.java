@@ -1,5 +1,7 @@
 package wulan.replication;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wulan.replication.ShardFixture.SHARD;
 import static wulan.replication.ShardFixture.createItem;
@@ -40,6 +42,22 @@ final class PatchTest extends WriteTestBase {
     fixture.partitionNodes(primary, replica);
 
     fixture.startWrite(primary, createListing("1", TEXT));
+
+    fixture.waitUntil(() -> primary.service.getStats().backlogBytes() > 0);
+    assertThat(primary.service.getStats().backlogBytes()).isGreaterThan(TEXT.length());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWriteIsLoggedWholeWhileAReplicaHasALostDocument(boolean isUpdate) {
+    fixture.finalizeUpgrade();
+    replica.getStore().markDocumentLost("a");
+    fixture.runForMillis(200);
+    fixture.putDocument("other", "1");
+    fixture.runForMillis(200);
+    fixture.partitionNodes(primary, replica);
+
+    fixture.startWrite(primary, isUpdate ? createUpdate("a", "1") : createListing("1", TEXT));
 
     fixture.waitUntil(() -> primary.service.getStats().backlogBytes() > 0);
     assertThat(primary.service.getStats().backlogBytes()).isGreaterThan(TEXT.length());

@@ -1,5 +1,6 @@
 package wulan.simulator;
 
+import wulan.runtime.disk.DiskFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -262,13 +263,15 @@ class ClusterScenarioTest {
 
   private static void corruptFirstWalRecord(SimulatedNode node) throws IOException {
     Disk wal = node.getMachine().getDisk().getRoot().openDirectory("wal");
-    SimulatedDisk.corruptByte(
+    DiskFile segment =
         wal.openFile(
             wal.listFiles().stream()
                 .filter(name -> name.startsWith("segment-"))
                 .findFirst()
-                .orElseThrow()),
-        40);
+                .orElseThrow());
+    // The parity of a group restores one block.
+    SimulatedDisk.corruptByte(segment, 40);
+    SimulatedDisk.corruptByte(segment, 4096 + 40);
   }
 
   private IndexMetadata createFilledIndex(int shardCount, int replicaCount) {

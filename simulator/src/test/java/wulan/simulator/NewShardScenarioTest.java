@@ -1,5 +1,6 @@
 package wulan.simulator;
 
+import wulan.runtime.disk.DiskFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -90,8 +91,10 @@ class NewShardScenarioTest {
     checked.simulation.runFor(Nanos.ofSeconds(5));
     SimulatedDisk disk = node.getMachine().getDisk();
     node.getMachine().killProcess();
-    SimulatedDisk.corruptByte(
-        disk.getRoot().openDirectory("wal").openFile("segment-0000000001"), 0);
+    DiskFile segment = disk.getRoot().openDirectory("wal").openFile("segment-0000000001");
+    // The parity of a group restores one block.
+    SimulatedDisk.corruptByte(segment, 0);
+    SimulatedDisk.corruptByte(segment, 4096);
     checked.simulation.runFor(Nanos.ofSeconds(20));
 
     node.getProcess().engine().failOperationAfter(0);

@@ -1,5 +1,6 @@
 package wulan.wal;
 
+import wulan.runtime.codec.Feature;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;

@@ -194,6 +194,10 @@ public final class Allocator implements MasterComponent {
     }
     node.processorCount = report.processorCount();
     condition.recordReport(node, report);
+    if (!report.unassignedBytesByShard().equals(node.disk.unassignedBytesByShard)) {
+      node.disk.unassignedBytesByShard = report.unassignedBytesByShard();
+      node.disk.unassignedBytesByShard.keySet().forEach(tracker::markDirty);
+    }
     report
         .bytesByShard()
         .forEach(

@@ -1,5 +1,7 @@
 package wulan.master.allocation;
 
+import wulan.runtime.ShardId;
+import java.util.Map;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,10 @@ final class NodeDisk {
   private record Arrival(long nanos, long bytes) {}
 
   private final Deque<Arrival> recentArrivals = new ArrayDeque<>();
+
+  /** The size of the files that the node has of shards without a copy there. */
+  Map<ShardId, Long> unassignedBytesByShard = Map.of();
+
   private long totalBytes;
   private long lowHeadroomBytes = Long.MAX_VALUE;
   private long highHeadroomBytes = Long.MAX_VALUE;
@@ -38,9 +44,13 @@ final class NodeDisk {
     return highHeadroomBytes < 0;
   }
 
-  /** Returns whether a missing copy can come here without making the node give copies away. */
-  boolean hasSpaceForRebuild(long bytes) {
-    return incomingBytes <= lowHeadroomBytes && incomingBytes + bytes <= highHeadroomBytes;
+  /**
+   * Returns whether a missing copy can come here without making the node give copies away. It
+   * reuses or replaces the files that the node has of its shard.
+   */
+  boolean hasSpaceForRebuild(ShardId shardId, long bytes) {
+    long addedBytes = incomingBytes - unassignedBytesByShard.getOrDefault(shardId, 0L);
+    return addedBytes <= lowHeadroomBytes && addedBytes + bytes <= highHeadroomBytes;
   }
 
   /** Returns whether {@code bytes} fit below the high watermark. Their shard has no other copy. */

@@ -154,7 +154,7 @@ final class PlacementRules {
       }
       if (shard.isNew()
           ? !shard.isRestoring() || node.disk.hasSpaceForRestore(shard.sizeBytes)
-          : node.disk.hasSpaceForRebuild(shard.sizeBytes)) {
+          : node.disk.hasSpaceForRebuild(shard.id, shard.sizeBytes)) {
         return null;
       }
       node.disk.recordRefusal();

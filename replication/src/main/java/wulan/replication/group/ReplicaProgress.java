@@ -1,5 +1,6 @@
 package wulan.replication.group;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import wulan.replication.log.ShardLog;
@@ -106,6 +107,10 @@ public final class ReplicaProgress {
   private boolean serving;
   private boolean searchBlocked;
   private boolean floodStage;
+
+  /** See {@link StreamMessage.Ack#damaged}; null before the first acknowledgement. */
+  private @Nullable Boolean damaged;
+
 
   /** The primary's commit points at the last tick, and at the one before it. */
   private long lastTickCommitPoint = Long.MAX_VALUE;
@@ -307,6 +312,11 @@ public final class ReplicaProgress {
         && (!floodStage || isRequiredForCommit());
   }
 
+  /** Returns whether a write must have all its values, because the copy can lack one intact. */
+  public boolean needsWholeSources() {
+    return damaged == null ? isRequiredForCommit() : damaged;
+  }
+
   boolean isAtFloodStage() {
     return floodStage;
   }
@@ -386,6 +396,7 @@ public final class ReplicaProgress {
     serving |= ack.serving();
     searchBlocked = ack.searchBlocked();
     floodStage = ack.sendTime() == confirmedSendTime ? ack.floodStage() : floodStage;
+    damaged = ack.damaged();
     while (!unacknowledgedBatches.isEmpty()
         && unacknowledgedBatches.getFirst().lastSeqNo <= durableSeqNo) {
       unacknowledgedBytes -= unacknowledgedBatches.removeFirst().bytes;

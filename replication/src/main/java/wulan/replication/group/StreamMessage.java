@@ -84,6 +84,7 @@ public sealed interface StreamMessage extends Message {
    * @param serving whether the copy has been told that it may answer searches
    * @param searchBlocked whether searches have recently waited for that permission
    * @param floodStage whether the disk of the copy's node is at the flood stage
+   * @param damaged whether the copy can have a lost or corrupt value, which a patch would keep
    */
   @TypeId(606)
   record Ack(
@@ -97,7 +98,8 @@ public sealed interface StreamMessage extends Message {
       long refreshedSeqNo,
       boolean serving,
       boolean searchBlocked,
-      boolean floodStage)
+      boolean floodStage,
+      @Since(value = 5, droppable = true) boolean damaged)
       implements ToPrimary {}
 
   /** Reports that the copy has no session. */

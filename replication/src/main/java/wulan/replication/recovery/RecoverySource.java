@@ -1,5 +1,7 @@
 package wulan.replication.recovery;
 
+import java.util.TreeMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -37,6 +39,9 @@ public final class RecoverySource {
 
   /** The ticks after which a target that answers no message loses its transfer and its lease. */
   private static final int MAX_SILENT_TICKS = 300;
+
+  /** Longer than the backoff of a recovery that has ended while the primary verified its files. */
+  private static final long MAX_VERIFICATION_AGE_NANOS = Nanos.ofSeconds(60);
 
   /** A file copy or a catch-up. */
   interface Transfer {
@@ -99,7 +104,10 @@ public final class RecoverySource {
   private final StoreDriver store;
   private final List<Recovery> recoveries = new ArrayList<>();
   private final Set<String> verifyingFiles = new TreeSet<>();
-  private final Set<Long> verifiedAllocationIds = new TreeSet<>();
+
+  /** For each allocation ID, until when the last verification of the store counts. */
+  private final Map<Long, Long> verifiedUntilNanos = new TreeMap<>();
+
   private boolean verifyingStore;
 
   public RecoverySource(ReplicationContext context, ReplicationGroup group, StoreDriver store) {
@@ -158,7 +166,7 @@ public final class RecoverySource {
 
   /**
    * An assigned copy deletes its files before it receives new ones, so the primary's files are
-   * verified first, once for each time that the copy is out of sync.
+   * verified first, unless that was recently done for this copy.
    */
   public void fetchHistory(
       NodeId senderId, RecoveryMessages.FetchHistory request, Callback<CommittedHistory> reply) {
@@ -173,7 +181,7 @@ public final class RecoverySource {
     CommittedHistory history = describeHistory();
     long allocationId =
         request.allocationId() != 0 ? request.allocationId() : findAllocationId(senderId);
-    if (allocationId == 0 || verifiedAllocationIds.contains(allocationId)) {
+    if (allocationId == 0 || context.scheduler.getNanos() < verifiedUntilNanos.getOrDefault(allocationId, Long.MIN_VALUE)) {
       reply.onSuccess(history);
       return;
     } else if (verifyingStore) {
@@ -184,7 +192,7 @@ public final class RecoverySource {
         Callback.createCallback(
             _ -> {
               verifyingStore = false;
-              verifiedAllocationIds.add(allocationId);
+              verifiedUntilNanos.put(allocationId, context.scheduler.getNanos() + MAX_VERIFICATION_AGE_NANOS);
               try {
                 reply.onSuccess(describeHistory());
               } catch (WulanException refusal) {
@@ -246,7 +254,6 @@ public final class RecoverySource {
     for (ReplicaProgress replica : group.inSync.getReplicas()) {
       if (replica.isRequiredForCommit()) {
         replica.backpressure.resetProgress();
-        verifiedAllocationIds.remove(replica.allocationId);
       } else {
         replica.backpressure.recordTick(findReachedSeqNo(replica), group.log.getLastSeqNo());
       }

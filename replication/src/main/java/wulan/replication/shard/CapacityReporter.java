@@ -58,11 +58,18 @@ final class CapacityReporter {
     if (--runningTaskCount > 0) {
       return;
     }
+    Map<ShardId, Long> unassignedBytes = new TreeMap<>();
+    for (LocalCopy copy : copies.listCopies()) {
+      if (copy.getAssignment() == null && copy.getClosedBytes() > 0) {
+        unassignedBytes.put(copy.shardId, copy.getClosedBytes());
+      }
+    }
     context.masterClient.queryMaster(
         new CapacityReport(
             context.processorCount,
             context.trafficMonitor.getMedianSearchNanos(),
-            new TreeMap<>(bytesByShard)),
+            new TreeMap<>(bytesByShard),
+ unassignedBytes),
         CapacityReport.INTERVAL_NANOS,
         Callback.createCallback(
             response -> response.successorsByShard().forEach(this::handOverPrimary), _ -> {}));

@@ -1,5 +1,6 @@
 package wulan.replication.shard;
 
+import wulan.replication.store.ReplicaMonitor;
 import static java.util.Objects.requireNonNull;
 
 import java.util.OptionalLong;
@@ -70,6 +71,7 @@ public final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy
   private final StoreFailureState failures;
   private final StoreLifecycle lifecycle;
   private final FileRetention retention;
+  private final ReplicaMonitor replicaMonitor;
   private final ClosedStoreReconciler closedStore;
   private final Waiters waiters = new Waiters();
   private ShardRouting routing = ShardRouting.UNASSIGNED;
@@ -89,6 +91,7 @@ public final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy
     this.removedCopies = new RemovedCopies(context.removalAcknowledgements);
     this.retention = new FileRetention(context, shardId, log, this::reconcileState);
     this.lifecycle = new StoreLifecycle(context, shardId, log, failures, retention, this);
+    this.replicaMonitor = new ReplicaMonitor(context, retention);
     this.closedStore =
         new ClosedStoreReconciler(
             context,
@@ -159,6 +162,9 @@ public final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy
         lifecycle.recordInSync();
       }
       driver.handleTick(nowNanos);
+    }
+    if (replica != null && lifecycle.getState() instanceof Open(StoreDriver driver)) {
+      replicaMonitor.checkReplica(routing, isInSync(), driver);
     }
     waiters.failExpired(
         nowNanos,
@@ -258,11 +264,14 @@ public final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy
             log.getLastStoredSeqNo());
   }
 
+  /** Returns the size of the closed store, or 0 if it is open or has not been inspected. */
+  long getClosedBytes() {
+    return lifecycle.getState() instanceof Closed(var files) && files != null ? files.sizeBytes() : 0;
+  }
+
   /** {@code storeStats} is null if the store is not open. */
   CopyStats createStats(ShardStore.@Nullable Stats storeStats) {
     StoreApplier applier = findApplier();
-    long closedBytes =
-        lifecycle.getState() instanceof Closed(var files) && files != null ? files.sizeBytes() : 0;
     // An operator who promotes a mismatched store gets none of the log.
     StoreLifecycle.CommitPosition commit = lifecycle.getMismatchedCommit();
     return new CopyStats(
@@ -273,7 +282,7 @@ public final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy
         commit == null ? log.getLastSeqNo() : commit.seqNo(),
         commit == null ? log.getCommitPoint() : commit.seqNo(),
         applier == null ? -1 : applier.getRefreshedSeqNo(),
-        storeStats != null ? storeStats : new ShardStore.Stats(0, 0, closedBytes),
+        storeStats != null ? storeStats : new ShardStore.Stats(0, 0, getClosedBytes()),
         lifecycle.findRecovery());
   }
 

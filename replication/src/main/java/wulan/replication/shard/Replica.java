@@ -210,7 +210,8 @@ final class Replica {
             reportedRefreshedSeqNo,
             store.applier.isServing(),
             store.applier.isSearchBlocked(),
-            context.diskMonitor.isAtFloodStage()));
+            context.diskMonitor.isAtFloodStage(),
+            store.losses.wasDamagedAtLastTick()));
   }
 
   private void sendUnmatched(Header replyHeader, Reason reason) {

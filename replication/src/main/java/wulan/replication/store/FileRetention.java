@@ -113,17 +113,11 @@ public final class FileRetention {
    *     known only as far as the WAL has it
    */
   public boolean mayDiscardFiles(boolean commitReadable) {
-    ClusterState state = context.clusterView.getState();
-    ShardRouting routing = getRouting();
-    ShardCopy primary = routing.findActivePrimary(state);
-    if (primary == null) {
-      return false;
-    }
-    CommittedHistory known = findCurrentHistory(routing);
+    CommittedHistory known = findIntactHistory();
     if (known == null) {
-      fetchHistory(state, primary, routing);
       return false;
     }
+    ShardRouting routing = getRouting();
     long lastSeqNo = log.getLastStoredSeqNo();
     if (!commitReadable || log.hasDetachedEntries()) {
       // Two logs with the same term at a sequence number are equal up to it.
@@ -136,10 +130,26 @@ public final class FileRetention {
     }
     long matchPoint = log.getTerms().findMatchPoint(known.terms(), lastSeqNo);
     if (matchPoint > known.commitPoint()) {
-      fetchHistory(state, primary, routing); // It has yet to commit these.
+      fetchHistory(routing); // It has yet to commit these.
       return false;
     }
     return mayDiscardAfter(matchPoint, known.terms());
+  }
+
+  /**
+   * Returns what the active primary has recently had without a lost or corrupt document. Otherwise
+   * asks for it, and returns null.
+   */
+  public @Nullable CommittedHistory findIntactHistory() {
+    ShardRouting routing = getRouting();
+    if (routing.findActivePrimary(context.clusterView.getState()) == null) {
+      return null;
+    }
+    CommittedHistory known = findCurrentHistory(routing);
+    if (known == null) {
+      fetchHistory(routing);
+    }
+    return known;
   }
 
   /**
@@ -179,10 +189,12 @@ public final class FileRetention {
         : null;
   }
 
-  private void fetchHistory(ClusterState state, ShardCopy primary, ShardRouting routing) {
+  private void fetchHistory(ShardRouting routing) {
     if (fetching) {
       return;
     }
+    ClusterState state = context.clusterView.getState();
+    ShardCopy primary = requireNonNull(routing.findActivePrimary(state));
     fetching = true;
     ShardCopy copy = routing.findCopy(context.identity.id());
     boolean repeated = findCurrentHistory(routing) != null;

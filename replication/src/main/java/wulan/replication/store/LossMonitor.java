@@ -1,5 +1,6 @@
 package wulan.replication.store;
 
+import wulan.runtime.WulanException;
 import java.util.Iterator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,12 +29,14 @@ public final class LossMonitor {
   private long nextCheckNanos;
   private long nextRepairNanos;
   private int lostDocumentCount;
+  private boolean damagedAtLastTick;
 
   LossMonitor(ReplicationContext context, ShardId shardId, ShardStore store, StoreDriver driver) {
     this.context = context;
     this.shardId = shardId;
     this.store = store;
     this.driver = driver;
+    damagedAtLastTick = hasDamagedDocuments();
   }
 
   public int getLostDocumentCount() {
@@ -45,12 +48,35 @@ public final class LossMonitor {
     return hasCorruptRecords() || store.mayHaveLostDocuments();
   }
 
+  /** Like {@link #hasDamagedDocuments}, at no cost. */
+  public boolean wasDamagedAtLastTick() {
+    return damagedAtLastTick;
+  }
+
+  /**
+   * Fails this replica, so that it is rebuilt, if it has a lost document after {@code seqNo}, at
+   * which its primary had none.
+   */
+  public void failIfLostAfter(long seqNo) {
+    if (checking || driver.getAppliedSeqNo() < seqNo) {
+      return;
+    }
+    checkLostDocuments(
+        () ->
+            driver.reportFailure(
+                new WulanException(
+                    500,
+                    StoreFailures.CORRUPT_STORE,
+                    lostDocumentCount + " documents are lost that the primary has intact")));
+  }
+
   private boolean hasCorruptRecords() {
     ShardStore.Fault fault = store.findFault();
     return fault != null && fault.kind().isPartial();
   }
 
   void handleTick(long nowNanos) {
+    damagedAtLastTick = hasDamagedDocuments();
     if (checking || nowNanos < nextCheckNanos) {
       return;
     }
@@ -62,6 +88,10 @@ public final class LossMonitor {
       lostDocumentCount = 0;
       return;
     }
+    checkLostDocuments(() -> {});
+  }
+
+  private void checkLostDocuments(Runnable onLoss) {
     checking = true;
     driver.runTask(
         context.backgroundExecutor,
@@ -78,6 +108,9 @@ public final class LossMonitor {
                     ids.stream().limit(MAX_LOGGED_ID_COUNT).toList());
               }
               lostDocumentCount = ids.size();
+              if (!ids.isEmpty()) {
+                onLoss.run();
+              }
             },
             _ -> checking = false));
   }

@@ -468,11 +468,15 @@ final class OperationBuilder {
       patches.put(itemIndex, patch);
     }
     if (source != null && previousHead != null && previousHead.isPatch()) {
+      PartialSource whole =
+          shard.logsWholeSources() ? records.findWholeSource(source, previousHead) : null;
       operation =
           operation.withSource(
-              source
-                  .omitValuesOf(previousHead.getPartialSource())
-                  .restoreValuesFrom(ItemResults.selectReturnedValues(item), source));
+              whole != null
+                  ? whole
+                  : source
+                      .omitValuesOf(previousHead.getPartialSource())
+                      .restoreValuesFrom(ItemResults.selectReturnedValues(item), source));
     }
     budget.addIndexingBytes(documents.estimateIndexingBytes(index, operation));
     entries.add(new LogEntry(operation, write.call.requestId, itemIndex, existed));

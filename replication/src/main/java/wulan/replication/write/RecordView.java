@@ -1,5 +1,6 @@
 package wulan.replication.write;
 
+import wulan.engineapi.source.PartialSource;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -123,6 +124,18 @@ final class RecordView {
           : new DocumentProcessor.StoredSource(latest.source(), latest.mappingVersion());
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Returns {@code source} with the values that it keeps of {@code head}, or null if one is lost. */
+  @Nullable PartialSource findWholeSource(PartialSource source, Operation head) throws IOException {
+    try {
+      return source.isWhole()
+          ? source
+          : source.restoreValuesFrom(
+              ValueSelector.ALL, restoreValues(head, ValueSelector.ALL).getPartialSource());
+    } catch (CorruptRecordException _) {
+      return null;
     }
   }
 

@@ -1,5 +1,6 @@
 package wulan.replication.write;
 
+import wulan.replication.group.ReplicaProgress;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -176,6 +177,8 @@ public final class WritePipeline {
     long nowNanos = context.scheduler.getNanos();
     long wallMillis = context.scheduler.getWallMillis();
     boolean lastCopy = isLastActiveCopy(state);
+    boolean logsWholeSources =
+        group.inSync.getReplicas().stream().anyMatch(ReplicaProgress::needsWholeSources);
     Map<String, PendingWrite> lockOwners = locks.copyOwners();
     MemoryBudget.Reservation rewrittenBytes = context.memory.updates.createReservation();
     long maxBytes =
@@ -207,6 +210,7 @@ public final class WritePipeline {
                       state,
                       terms,
                       lastCopy,
+                      logsWholeSources,
                       lockOwners,
                       context.scheduler::getNanos),
                   nextSeqNo,

@@ -50,6 +50,7 @@ public final class WriteResolver {
    * @param unappliedOperations the latest operation of each ID that the store may not have yet
    * @param lastCopy whether no other copy is active, so that an unreadable record fails only its
    *     item instead of the copy
+   * @param logsWholeSources whether another copy can have a lost value, so that no write omits one
    * @param lockOwners see {@link DocumentLocks}
    * @param clock returns monotonic nanoseconds, on any thread
    */
@@ -64,6 +65,7 @@ public final class WriteResolver {
       ClusterState state,
       TermHistory terms,
       boolean lastCopy,
+      boolean logsWholeSources,
       Map<String, PendingWrite> lockOwners,
       LongSupplier clock) {}
 

@@ -85,6 +85,7 @@ final class ReplicaProgressTest {
         refreshedSeqNo,
         false,
         false,
+        false,
         false);
   }
 }

@@ -99,11 +99,11 @@ class BlockFileTest {
   void refusesATableOfContentsOnlyIfBothCopiesAreCorrupt() throws IOException {
     byte[] expected = writeFile(100)[0];
     byte[] intact = Files.readAllBytes(path.resolve("file"));
-    int startOffset = FORMAT.getHeaderLength() + 100;
-    int copyLength = (intact.length - Integer.BYTES - startOffset) / 2;
+    int startOffset = FORMAT.getHeaderLength() + 100 + BlockFile.PADDING_BYTES;
+    int copyLength = (intact.length - Integer.BYTES - startOffset - BlockFile.PADDING_BYTES) / 2;
     for (int offset = startOffset; offset < startOffset + copyLength; offset++) {
       byte[] corrupt = intact.clone();
-      corrupt[offset + copyLength] ^= 4;
+      corrupt[offset + copyLength + BlockFile.PADDING_BYTES] ^= 4;
       Files.write(path.resolve("file"), corrupt);
       try (BlockFile file = openFile(new StoreDirectory(path))) {
         assertThat(readRange(file.getSection("0"), 0, 100)).isEqualTo(expected);
