@@ -21,7 +21,7 @@ import wulan.runtime.network.Message;
 final class EncodedTypes {
   /** The code that derives a codec from a class literal passes it to one of these classes. */
   private static final Set<String> CODEC_FACTORIES =
-      Set.of("RecordCodec", "RecordFile", "FrameFile", "QuorumRegister");
+      Set.of("RecordCodec", "RecordFile", "MirroredRecordFile", "FrameFile", "QuorumRegister");
 
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
