@@ -137,9 +137,21 @@ final class MembershipFileTest {
   void nodeWithACorruptHistoryStartsWithNoEarlierPosition(boolean dataNode) throws IOException {
     recordBoot(0, dataNode);
     SimulatedDisk.corruptByte(openClusterDirectory().openFile("wal-history"), 8);
+    SimulatedDisk.corruptByte(openClusterDirectory().openFile("wal-history.mirror"), 8);
 
     assertThat(recordBoot(dataNode ? 4096 : 0, dataNode)).containsExactly(0L, 0L);
     assertThat(recordBoot(8192)).containsExactly(0L, 0L, dataNode ? 8192L : 0L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"membership", "wal-history"})
+  void keepsTheEarlierPositionsIfOneFileIsCorruptAtEachStart(String name) throws IOException {
+    recordBoot(0);
+
+    SimulatedDisk.corruptByte(openClusterDirectory().openFile(name), 8);
+    assertThat(recordBoot(4096)).endsWith(4096L);
+    SimulatedDisk.corruptByte(openClusterDirectory().openFile(name), 8);
+    assertThat(recordBoot(8192)).endsWith(4096L, 8192L);
   }
 
   /** Adds a process of release 0.2.0, which updates only the membership file. */
