@@ -1,5 +1,6 @@
 package wulan.replication;
 
+import wulan.runtime.disk.Disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wulan.replication.ShardFixture.SHARD;
 import static wulan.replication.ShardFixture.createIndexItem;
@@ -82,6 +83,18 @@ final class FullDiskTest {
     fixture.waitUntil(() -> fixture.getCopy(second) == null);
     fixture.runForMillis(5000);
     assertThat(recovery.listFiles(second)).isNotEmpty();
+  }
+
+  @Test
+  void writesAreRefusedWhileOnlyTheFileSystemOfTheWalIsFull() {
+    first.machine.getDisk().setUsage("wal", new Disk.Usage(1 << 20, 1 << 10));
+
+    assertThat(writeUntilRefused().status()).isEqualTo(429);
+
+    first.machine.getDisk().setUsage("wal", new Disk.Usage(1 << 20, 1 << 19));
+    fixture.runForMillis(1500);
+    fixture.putDocument("a", "2");
+    assertThat(first.service.createNodeReport().diskUsage().totalBytes()).isGreaterThan(1 << 20);
   }
 
   @Test

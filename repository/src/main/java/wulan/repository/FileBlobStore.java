@@ -140,10 +140,24 @@ final class FileBlobStore implements BlobStore {
     return replaced;
   }
 
-  /** A second fsync can succeed without writing what the failed one did not. */
+  /**
+   * A write deletes the replaced value only after its last fsync, so another value shows that it can
+   * have failed. It is then repeated, because a second fsync can succeed without writing anything.
+   */
   @Override
   public boolean confirmRegister(String name, Register register) throws IOException {
-    return replaceRegister(name, register.tag(), register.bytes());
+    List<String> otherValues =
+        listNames(root.resolve(name)).stream()
+            .filter(file -> file.startsWith(VALUE_PREFIX) && !file.endsWith(register.tag()))
+            .toList();
+    if (!otherValues.isEmpty() && !replaceRegister(name, register.tag(), register.bytes())) {
+      return false;
+    }
+    // No writer of these can still succeed, because the tag that it expects is gone.
+    for (String value : otherValues) {
+      Files.deleteIfExists(root.resolve(name).resolve(value));
+    }
+    return true;
   }
 
   /** The bytes are random, so that a file system cannot compress them. */

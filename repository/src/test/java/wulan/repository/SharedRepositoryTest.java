@@ -70,16 +70,21 @@ class SharedRepositoryTest {
     assertThat(repository.readRoot().entries()).hasSize(1);
   }
 
-  /** The attempt that made the change can have failed in the fsync after its rename. */
+  /** A write whose fsync fails after its rename leaves the replaced value. */
   @Test
-  void writesTheRootAgainWhenARetryFindsItsChange() throws IOException {
+  void writesTheRootAgainWhenARetryFindsAChangeThatIsNotDurable() throws IOException {
     Set<Long> runIds = Set.of(first.takeSnapshot().id());
     repository.dropSnapshots(runIds);
-    String tag = new FileBlobStore(directory).readRegister("root").tag();
+    FileBlobStore store = new FileBlobStore(directory);
+    String failedTag = store.readRegister("root").tag();
+    Files.createFile(directory.resolve("root").resolve("value-replaced"));
 
     repository.dropSnapshots(runIds);
 
-    assertThat(new FileBlobStore(directory).readRegister("root").tag()).isNotEqualTo(tag);
+    String durableTag = store.readRegister("root").tag();
+    assertThat(durableTag).isNotEqualTo(failedTag);
+    repository.dropSnapshots(runIds);
+    assertThat(store.readRegister("root").tag()).isEqualTo(durableTag);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package wulan.simulation;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
@@ -30,6 +31,11 @@ public final class SimulatedDisk {
 
   public Disk getRoot() {
     return root;
+  }
+
+  /** Makes a subdirectory of the root report {@code usage}, as a file system of its own does. */
+  public void setUsage(String directoryName, Disk.Usage usage) {
+    root.openDirectory(directoryName).mountUsage = usage;
   }
 
   /** While the disk is full, a write that would grow a file fails. */
@@ -123,6 +129,7 @@ public final class SimulatedDisk {
   private final class Directory implements Disk {
     private final Map<String, Directory> subdirectories = new TreeMap<>();
     private Map<String, SimulatedFile> files = new TreeMap<>();
+    private @Nullable Usage mountUsage;
 
     /**
      * The listing before each change since the last sync; power loss can bring back any of them.
@@ -179,7 +186,7 @@ public final class SimulatedDisk {
 
     @Override
     public Usage getUsage() {
-      return computeUsage();
+      return mountUsage != null ? mountUsage : computeUsage();
     }
 
     private long sumFileBytes() {

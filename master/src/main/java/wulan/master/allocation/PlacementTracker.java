@@ -1,5 +1,6 @@
 package wulan.master.allocation;
 
+import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -241,7 +242,7 @@ final class PlacementTracker {
       node.coldUntilNanos = nowNanos + TrackedNode.WARM_UP_NANOS;
     }
     if (hadFailed != node.hasFailed()) {
-      node.recordHealthChange(!hasOutOfSyncCopy(node), nowNanos);
+      node.recordHealthChange(collectOutOfSyncIds(node), nowNanos);
     }
     for (TrackedNode other : nodes.values()) {
       if (!other.info.online() && other.info.getAddress().equals(info.getAddress())) {
@@ -250,12 +251,12 @@ final class PlacementTracker {
     }
   }
 
-  private boolean hasOutOfSyncCopy(TrackedNode node) {
+  private Set<Long> collectOutOfSyncIds(TrackedNode node) {
     return node.shards.stream()
-        .map(shardId -> requireNonNull(findShard(shardId)))
-        .anyMatch(
-            shard ->
-                shard.findCopy(copy -> copy.node() == node && !copy.routing().isInSync()) != null);
+        .flatMap(shardId -> requireNonNull(findShard(shardId)).copies.stream())
+        .filter(copy -> copy.node() == node && !copy.routing().isInSync())
+        .map(copy -> copy.routing().allocationId())
+        .collect(Collectors.toSet());
   }
 
   private void updateIndex(IndexUuid uuid, Set<ShardId> changedShards) {

@@ -1,5 +1,6 @@
 package wulan.master.allocation;
 
+import java.util.Collections;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -17,9 +18,6 @@ final class TrackedNode {
   /** How long after its start a process is still compiling and filling its caches. */
   static final long WARM_UP_NANOS = Nanos.ofSeconds(90);
 
-  /** Longer than the 15 s after which a node that has rejoined can be marked as slow. */
-  private static final long FLAPPING_NANOS = Nanos.ofSeconds(30);
-
   final NodeDisk disk = new NodeDisk();
   NodeInfo info;
 
@@ -29,8 +27,8 @@ final class TrackedNode {
   /** When this master first saw the node offline or slow; meaningless while it is neither. */
   long failedSinceNanos;
 
-  /** A failure before this time continues the previous one. */
-  private long flappingUntilNanos;
+  /** The allocation IDs of the copies that were out of sync when the node last returned. */
+  private Set<Long> laggingAllocationIds = Set.of();
 
   long coldUntilNanos = Long.MIN_VALUE;
   long overloadedUntilNanos = Long.MIN_VALUE;
@@ -100,12 +98,12 @@ final class TrackedNode {
    * caught up, its first failure still determines the start of its rebuild. That also holds for a
    * new process, so that a node in a crash loop is rebuilt.
    *
-   * @param restartsDelay whether all copies of the node are in sync
+   * @param outOfSyncIds the allocation IDs of the node's copies that are out of sync
    */
-  void recordHealthChange(boolean restartsDelay, long nowNanos) {
+  void recordHealthChange(Set<Long> outOfSyncIds, long nowNanos) {
     if (!hasFailed()) {
-      flappingUntilNanos = restartsDelay ? 0 : nowNanos + FLAPPING_NANOS;
-    } else if (restartsDelay || nowNanos >= flappingUntilNanos) {
+      laggingAllocationIds = outOfSyncIds;
+    } else if (Collections.disjoint(laggingAllocationIds, outOfSyncIds)) {
       failedSinceNanos = nowNanos;
     }
   }

@@ -18,9 +18,15 @@ import wulan.state.shard.ShardRouting;
 /** The start of a rebuild, for a node that is never offline for the whole delay of 60 s. */
 class FlappingNodeTest {
   @ParameterizedTest
-  @CsvSource({"5,false,true", "35,false,false", "5,true,true", "35,true,false"})
-  void onlyALastingReturnRestartsTheDelay(
-      int onlineSeconds, boolean restartsProcess, boolean expectsRebuild) {
+  @CsvSource({
+    "5,false,false",
+    "35,false,false",
+    "5,true,false",
+    "35,true,false",
+    "35,false,true",
+    "35,true,true"
+  })
+  void onlyACatchUpRestartsTheDelay(int onlineSeconds, boolean restartsProcess, boolean catchesUp) {
     ModelMaster master = new ModelMaster(1);
     master.putClusterSetting(ClusterSettings.REBALANCE_ENABLE.key(), "none");
     NodeInfo node = master.addNodes(4, 1).getFirst();
@@ -33,11 +39,15 @@ class FlappingNodeTest {
           List.of(restartsProcess && failure > 0 ? master.createProcess(node, node.getId()) : node);
       master.setOnline(flapping, true);
       master.advanceClock(Nanos.ofSeconds(onlineSeconds));
+      if (catchesUp) {
+        master.runSeconds(2);
+      }
       master.setOnline(flapping, false);
+      master.commitBatch(builder -> removeReplicas(builder, node));
       master.advanceClock(Nanos.ofSeconds(20));
     }
 
-    assertThat(master.recoveryCount > 0).isEqualTo(expectsRebuild);
+    assertThat(master.recoveryCount > 0).isEqualTo(!catchesUp);
   }
 
   /** Takes the replicas on {@code node} out of their in-sync sets, as a write does. */

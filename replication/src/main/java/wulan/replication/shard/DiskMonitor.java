@@ -1,5 +1,6 @@
 package wulan.replication.shard;
 
+import wulan.state.ClusterState;
 import java.io.IOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -12,7 +13,7 @@ import wulan.state.settings.ClusterSettings;
 import wulan.wal.WriteAheadLog;
 
 /**
- * Follows the free space of the node's disk, and tells when it is at the flood stage, in which the
+ * Follows the free space of the file systems of the node's stores and of its WAL, and tells when one is at the flood stage, in which the
  * node takes no new operations. Data loop only, unless noted.
  */
 public final class DiskMonitor {
@@ -22,12 +23,19 @@ public final class DiskMonitor {
   /** The WAL's progress after which the next tick reads the usage again. */
   private static final long POLL_BYTES = 256 << 10;
 
+  private record Usages(Disk.Usage stores, Disk.Usage wal) {}
+
   private final Disk disk;
+  private final Disk walDirectory;
   private final WriteAheadLog wal;
   private final ClusterView clusterView;
   private final BlockingExecutor executor;
   private final int segmentBytes;
-  private volatile Disk.Usage usage;
+  private volatile Usages usages;
+
+  /** Whether the WAL's file system is at the flood stage. */
+  private volatile boolean walFull;
+
   private boolean floodStage;
   private boolean polling;
   private int ticksSincePoll;
@@ -47,7 +55,8 @@ public final class DiskMonitor {
     this.clusterView = clusterView;
     this.executor = executor;
     this.segmentBytes = segmentBytes;
-    this.usage = disk.getUsage();
+    this.walDirectory = disk.openDirectory("wal");
+    this.usages = readUsages();
   }
 
   /** Returns the refusal of a write to {@code indexName}, of which a full node has a copy. */
@@ -60,9 +69,12 @@ public final class DiskMonitor {
             .formatted(indexName, nodeName, ClusterSettings.FLOOD_STAGE_WATERMARK.key()));
   }
 
-  /** Returns the usage of at most a second ago. Thread-safe. */
+  /**
+   * Returns the usage of at most a second ago: that of the WAL's file system at its flood stage, and
+   * otherwise that of the stores'. Thread-safe.
+   */
   public Disk.Usage getUsage() {
-    return usage;
+    return walFull ? usages.wal : usages.stores;
   }
 
   public boolean isAtFloodStage() {
@@ -71,7 +83,7 @@ public final class DiskMonitor {
 
   /** Returns whether the WAL waits for free space, rather than for a broken disk. Thread-safe. */
   public boolean isWalOutOfSpace() {
-    return wal.isWriteFailing() && usage.freeBytes() < segmentBytes;
+    return wal.isWriteFailing() && usages.wal.freeBytes() < segmentBytes;
   }
 
   /** {@code storeBytes} is what the stores still have to write, which counts as used space. */
@@ -90,11 +102,11 @@ public final class DiskMonitor {
     ticksSincePoll = 0;
     polledWalPosition = walPosition;
     executor.submitTask(
-        disk::getUsage,
+        this::readUsages,
         Callback.createCallback(
             polled -> {
               polling = false;
-              usage = polled;
+              usages = polled;
               updateFloodStage();
             },
             _ -> polling = false));
@@ -102,9 +114,11 @@ public final class DiskMonitor {
 
   /** Compares the last usage with the current settings. */
   void updateFloodStage() {
+    ClusterState state = clusterView.getState();
+    walFull = ClusterSettings.computeWritableBytes(state, usages.wal) <= 0 || isWalOutOfSpace();
     boolean reached =
-        ClusterSettings.computeWritableBytes(clusterView.getState(), usage) <= uncommittedBytes
-            || isWalOutOfSpace();
+        walFull || ClusterSettings.computeWritableBytes(state, usages.stores) <= uncommittedBytes;
+    Disk.Usage usage = getUsage();
     if (reached && !floodStage) {
       LOG.warn(
           "the disk has {} of {} bytes free and {} bytes to commit, which is past [{}]; shards with a"
@@ -117,5 +131,9 @@ public final class DiskMonitor {
       LOG.info("the disk has {} bytes free, so writes are accepted again", usage.freeBytes());
     }
     floodStage = reached;
+  }
+
+  private Usages readUsages() throws IOException {
+    return new Usages(disk.getUsage(), walDirectory.getUsage());
   }
 }

@@ -29,8 +29,8 @@ public record FileDisk(Path directory, @Nullable DiskReserve reserve, boolean du
   private static final Set<String> COPY_ON_WRITE_TYPES = Set.of("apfs", "bcachefs", "btrfs", "zfs");
   private static final int RESERVE_FILE_COUNT = 64;
 
-  /** The subdirectories of a data directory that can be file systems of their own. */
-  private static final List<String> MOUNT_NAMES = List.of("wal", "shards");
+  /** The subdirectory of a data directory that has the stores, and can be a file system of its own. */
+  private static final String SHARDS_NAME = "shards";
 
   public FileDisk(Path directory) {
     this(directory, null, true);
@@ -127,22 +127,8 @@ public record FileDisk(Path directory, @Nullable DiskReserve reserve, boolean du
 
   @Override
   public Usage getUsage() throws IOException {
-    Usage usage = measureFileSystem(directory);
-    for (String name : MOUNT_NAMES) {
-      if (Files.isDirectory(directory.resolve(name))) {
-        Usage other = measureFileSystem(directory.resolve(name));
-        usage = computeFreeShare(other) < computeFreeShare(usage) ? other : usage;
-      }
-    }
-    return usage;
-  }
-
-  private static double computeFreeShare(Usage usage) {
-    return (double) usage.freeBytes() / Math.max(1, usage.totalBytes());
-  }
-
-  private static Usage measureFileSystem(Path path) throws IOException {
-    FileStore store = Files.getFileStore(path);
+    Path shards = directory.resolve(SHARDS_NAME);
+    FileStore store = Files.getFileStore(Files.isDirectory(shards) ? shards : directory);
     // As in df, reserved blocks count neither as used nor as free.
     long usedBytes = store.getTotalSpace() - store.getUnallocatedSpace();
     long freeBytes = store.getUsableSpace();
