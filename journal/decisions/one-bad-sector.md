@@ -40,3 +40,6 @@ each commit. That was not built.
 
 The simulator's faults now damage three adjacent blocks of the WAL, and both copies of a block of the Raft log, so that they still reach the code for a
 damaged log.
+
+The simulator found that a segment of 8 KiB then holds one group, so that the record of each release filled another segment, and the WAL was trimmed forever.
+A segment now has at least 16 KiB.

@@ -38,6 +38,10 @@ public final class WriteAheadLog {
   public static final long NO_LOG_ID = 0;
 
   private static final Logger LOG = LoggerFactory.getLogger(WriteAheadLog.class);
+
+  /** Two groups with parity. With one, the record of each release would fill another segment. */
+  private static final int MIN_SEGMENT_BYTES = 4 * Group.BLOCK_BYTES;
+
   private static final int MAX_DELAYED_BYTES = 128 << 10;
   private static final long TIMER_TOLERANCE_NANOS = 500_000;
   private static final long WRITE_RETRY_NANOS = Nanos.ofMillis(200);
@@ -108,9 +112,9 @@ public final class WriteAheadLog {
     this.scheduler = runtime.getLane(Lane.Kind.DATA).scheduler();
     this.syncExecutor = runtime.getExecutor(NodeRuntime.Pool.SYNC, scheduler);
     this.backgroundExecutor = runtime.getExecutor(NodeRuntime.Pool.BACKGROUND, scheduler);
-    this.segmentBytes = segmentBytes;
+    this.segmentBytes = Math.max(segmentBytes, MIN_SEGMENT_BYTES);
     Disk directory = runtime.getDisk().openDirectory("wal");
-    files = new SegmentFiles(directory, segmentBytes);
+    files = new SegmentFiles(directory, this.segmentBytes);
     endFile = new EndFile(directory);
     long logId = identifyLog();
     NavigableMap<Long, DiskFile> segments = files.getSegments();
