@@ -1,12 +1,11 @@
 package wulan.consensus;
 
-import static wulan.consensus.MirroredFile.BLOCK_BYTES;
 import static java.util.Objects.requireNonNull;
+import static wulan.consensus.MirroredFile.BLOCK_BYTES;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;

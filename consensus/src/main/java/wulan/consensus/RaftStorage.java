@@ -1,6 +1,5 @@
 package wulan.consensus;
 
-import wulan.runtime.codec.Feature;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +9,7 @@ import wulan.runtime.Callback;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Unit;
+import wulan.runtime.codec.Feature;
 import wulan.runtime.disk.Disk;
 import wulan.runtime.network.Lane;
 import wulan.runtime.task.BlockingExecutor;

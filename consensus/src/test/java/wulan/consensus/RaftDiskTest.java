@@ -1,20 +1,20 @@
 package wulan.consensus;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import wulan.runtime.codec.FormatVersions;
-import wulan.runtime.NodeRuntime;
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import wulan.consensus.RaftGroup.Voter;
 import wulan.runtime.Nanos;
+import wulan.runtime.NodeRuntime;
+import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.disk.DiskFile;
 import wulan.simulation.SimulatedDisk;
 import wulan.simulation.SimulatedMachine;

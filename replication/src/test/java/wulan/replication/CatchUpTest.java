@@ -1,18 +1,15 @@
 package wulan.replication;
 
-import static wulan.replication.ShardFixture.createIndexItem;
-import wulan.simulation.SimulatedDisk;
-import wulan.runtime.IndexUuid;
-import wulan.runtime.ShardId;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wulan.replication.ShardFixture.SHARD;
+import static wulan.replication.ShardFixture.createIndexItem;
 import static wulan.replication.ShardFixture.createItem;
 
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -24,8 +21,11 @@ import wulan.replication.group.StreamMessage;
 import wulan.replication.log.ShardLog;
 import wulan.replication.recovery.RecoveryMessages;
 import wulan.replication.testing.StoreModel;
+import wulan.runtime.IndexUuid;
 import wulan.runtime.Nanos;
+import wulan.runtime.ShardId;
 import wulan.runtime.network.Rpc;
+import wulan.simulation.SimulatedDisk;
 import wulan.state.shard.ShardCopy;
 
 /** A copy that is behind the primary's WAL receives the changes from the primary's store. */

@@ -1,6 +1,5 @@
 package wulan.replication;
 
-import wulan.runtime.disk.Disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wulan.replication.ShardFixture.SHARD;
 import static wulan.replication.ShardFixture.createIndexItem;
@@ -16,6 +15,7 @@ import wulan.replication.protocol.WriteResponse;
 import wulan.replication.testing.StoreModel;
 import wulan.runtime.Failure;
 import wulan.runtime.NodeRuntime;
+import wulan.runtime.disk.Disk;
 import wulan.simulation.SimulatedDisk;
 import wulan.state.StateChange;
 import wulan.state.shard.ShardRouting;

@@ -1,7 +1,5 @@
 package wulan.replication;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wulan.replication.ShardFixture.SHARD;
 import static wulan.replication.ShardFixture.createItem;
@@ -10,6 +8,8 @@ import static wulan.replication.ShardFixture.toBytes;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import wulan.api.write.WriteItem;
 import wulan.replication.protocol.GetResponse;
 

@@ -141,8 +141,9 @@ final class FileBlobStore implements BlobStore {
   }
 
   /**
-   * A write deletes the replaced value only after its last fsync, so another value shows that it can
-   * have failed. It is then repeated, because a second fsync can succeed without writing anything.
+   * A write deletes the replaced value only after its last fsync, so another value shows that it
+   * can have failed. It is then repeated, because a second fsync can succeed without writing
+   * anything.
    */
   @Override
   public boolean confirmRegister(String name, Register register) throws IOException {

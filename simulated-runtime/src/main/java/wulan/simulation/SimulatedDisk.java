@@ -1,6 +1,5 @@
 package wulan.simulation;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import wulan.runtime.disk.Disk;
 import wulan.runtime.disk.DiskFile;
 

@@ -1,6 +1,5 @@
 package wulan.simulator;
 
-import wulan.runtime.disk.DiskFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -20,6 +19,7 @@ import wulan.runtime.NodeId;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.ShardId;
 import wulan.runtime.disk.Disk;
+import wulan.runtime.disk.DiskFile;
 import wulan.runtime.network.Lane;
 import wulan.runtime.network.NodeAddress;
 import wulan.simulation.SimulatedDisk;

@@ -1,6 +1,5 @@
 package wulan.simulator;
 
-import wulan.runtime.disk.DiskFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -10,6 +9,7 @@ import wulan.api.document.WriteOptions;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.ShardId;
+import wulan.runtime.disk.DiskFile;
 import wulan.simulation.SimulatedDisk;
 import wulan.simulation.Simulation;
 import wulan.simulator.cluster.ClusterShape;

@@ -2,9 +2,6 @@ package wulan.wal;
 
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import wulan.runtime.codec.UnsupportedFormatException;
 import wulan.runtime.disk.Disk;
 import wulan.runtime.disk.RecordFile;
 

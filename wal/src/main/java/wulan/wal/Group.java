@@ -20,8 +20,8 @@ import wulan.runtime.disk.DiskFile;
  * </pre>
  *
  * <p>Each checksum is a CRC32C of the structure's own position and of what follows it in the group
- * header or the record, so old content of a recycled segment is never valid. A group without parity has
- * version 1 if its log ID is {@link WriteAheadLog#NO_LOG_ID}.
+ * header or the record, so old content of a recycled segment is never valid. A group without parity
+ * has version 1 if its log ID is {@link WriteAheadLog#NO_LOG_ID}.
  */
 final class Group {
   static final int BLOCK_BYTES = 4096;

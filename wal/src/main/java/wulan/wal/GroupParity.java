@@ -1,12 +1,12 @@
 package wulan.wal;
 
-import java.util.Arrays;
 import static wulan.wal.Group.BLOCK_BYTES;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /**
@@ -59,7 +59,8 @@ final class GroupParity {
     int target = targetBlock * BLOCK_BYTES;
     for (int source = 0; source < blockCount * BLOCK_BYTES; source += BLOCK_BYTES) {
       for (int offset = 0; source != target && offset < BLOCK_BYTES; offset += Long.BYTES) {
-        long sum = (long) LONGS.get(group, target + offset) ^ (long) LONGS.get(group, source + offset);
+        long sum =
+            (long) LONGS.get(group, target + offset) ^ (long) LONGS.get(group, source + offset);
         LONGS.set(group, target + offset, sum);
       }
     }

@@ -1,13 +1,13 @@
 package wulan.wal;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.util.Map;
 import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import wulan.runtime.codec.UnsupportedFormatException;
 import wulan.runtime.disk.DiskFile;
 import wulan.wal.EndFile.ReplayedEnd;
@@ -153,7 +153,9 @@ final class SegmentReplay {
     }
   }
 
-  /** Restores a group from its parity, and writes it again, if one can start at {@code position}. */
+  /**
+   * Restores a group from its parity, and writes it again, if one can start at {@code position}.
+   */
   private @Nullable Group restoreGroup(DiskFile file, long position) throws IOException {
     Group group =
         Positions.getOffset(position) == 0 || position == getIntactEnd()

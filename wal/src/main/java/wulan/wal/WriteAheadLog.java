@@ -1,6 +1,5 @@
 package wulan.wal;
 
-import wulan.runtime.codec.Feature;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -19,6 +18,7 @@ import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Unit;
+import wulan.runtime.codec.Feature;
 import wulan.runtime.disk.Disk;
 import wulan.runtime.disk.DiskFile;
 import wulan.runtime.network.Lane;

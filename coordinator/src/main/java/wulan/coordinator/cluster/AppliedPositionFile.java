@@ -2,12 +2,9 @@ package wulan.coordinator.cluster;
 
 import java.io.IOException;
 import java.util.Objects;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import wulan.runtime.Callback;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
-import wulan.runtime.disk.CorruptDataException;
 import wulan.runtime.disk.RecordFile;
 import wulan.runtime.network.Lane;
 import wulan.runtime.task.BlockingExecutor;

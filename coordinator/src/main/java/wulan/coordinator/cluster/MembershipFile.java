@@ -1,6 +1,5 @@
 package wulan.coordinator.cluster;
 
-import wulan.runtime.disk.MirroredRecordFile;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import wulan.runtime.Callback;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Unit;
 import wulan.runtime.codec.Since;
+import wulan.runtime.disk.MirroredRecordFile;
 import wulan.runtime.network.Lane;
 import wulan.state.node.BootSummary;
 
@@ -44,7 +44,8 @@ final class MembershipFile {
   MembershipFile(NodeRuntime runtime) throws IOException {
     this.runtime = runtime;
     file =
-        new MirroredRecordFile<>(runtime.getDisk().openDirectory("cluster"), "membership", Content.class);
+        new MirroredRecordFile<>(
+            runtime.getDisk().openDirectory("cluster"), "membership", Content.class);
     content = Objects.requireNonNullElse(file.readRecord(), new Content(0, List.of(), List.of()));
     runtime.getFormat().bindCluster(content.clusterUuid());
   }

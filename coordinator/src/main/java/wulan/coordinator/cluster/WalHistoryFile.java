@@ -1,6 +1,5 @@
 package wulan.coordinator.cluster;
 
-import wulan.runtime.disk.MirroredRecordFile;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,6 +11,7 @@ import org.slf4j.LoggerFactory;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.disk.CorruptDataException;
 import wulan.runtime.disk.Disk;
+import wulan.runtime.disk.MirroredRecordFile;
 import wulan.runtime.disk.RecordFile;
 import wulan.state.node.BootSummary;
 
@@ -56,7 +56,8 @@ final class WalHistoryFile {
     this.runtime = runtime;
     this.dataNode = dataNode;
     file =
-        new MirroredRecordFile<>(runtime.getDisk().openDirectory("cluster"), "wal-history", Content.class);
+        new MirroredRecordFile<>(
+            runtime.getDisk().openDirectory("cluster"), "wal-history", Content.class);
     Content stored = null;
     boolean corrupt = false;
     try {

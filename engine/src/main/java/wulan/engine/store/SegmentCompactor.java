@@ -1,6 +1,5 @@
 package wulan.engine.store;
 
-import wulan.engine.store.file.OverflowBudget;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -19,6 +18,7 @@ import wulan.engine.index.format.OrderGoal;
 import wulan.engine.store.Manifest.SegmentEntry;
 import wulan.engine.store.MergePlanner.Goal;
 import wulan.engine.store.MergePlanner.Range;
+import wulan.engine.store.file.OverflowBudget;
 import wulan.engine.store.file.Pacer;
 import wulan.engine.store.file.StoreFiles;
 import wulan.engine.store.segment.DictionarySelector;
@@ -394,7 +394,11 @@ final class SegmentCompactor {
 
   /** Returns the installed result, which the caller closes. */
   private MergeResult mergeRange(
-      Checkpoint checkpoint, Range range, LossPolicy lossPolicy, IORunnable abortCheck, @Nullable OverflowBudget overflow)
+      Checkpoint checkpoint,
+      Range range,
+      LossPolicy lossPolicy,
+      IORunnable abortCheck,
+      @Nullable OverflowBudget overflow)
       throws IOException {
     List<SegmentView> inputs = checkpoint.views().subList(range.from(), range.to());
     SegmentWriter.Task task =

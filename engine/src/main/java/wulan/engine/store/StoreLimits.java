@@ -30,8 +30,8 @@ record StoreLimits(
   }
 
   /**
-   * Returns the most bytes of one document's head and new values that a catch-up reads. It has a fixed maximum,
-   * because the receiver can have a smaller heap.
+   * Returns the most bytes of one document's head and new values that a catch-up reads. It has a
+   * fixed maximum, because the receiver can have a smaller heap.
    */
   long getMaxCatchUpValueBytes() {
     return Math.min(32 << 20, heapBytes / 16);

@@ -1,6 +1,5 @@
 package wulan.engine.store;
 
-import wulan.engine.store.file.OverflowBudget;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.io.Closeable;
@@ -24,6 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.engine.index.format.FilterStatistics;
 import wulan.engine.store.MergePlanner.Goal;
+import wulan.engine.store.file.OverflowBudget;
 import wulan.engine.store.file.Pacer;
 import wulan.engine.store.file.SectionReaderPool;
 import wulan.engine.store.file.StoreDirectory;
@@ -424,7 +424,8 @@ final class StoreMaintenance implements Closeable {
     private boolean isFlushOverdue() {
       long bytes = usage.getUnflushedBytes();
       // The tails leave half of their heap to the files that the disk has refused.
-      long nodeBytes = usedBytes.get() + Math.min(overflow.getUsedBytes(), limits.tailBudgetBytes());
+      long nodeBytes =
+          usedBytes.get() + Math.min(overflow.getUsedBytes(), limits.tailBudgetBytes());
       return bytes > 3 * MAX_TAIL_BYTES
           || (nodeBytes > 2 * limits.tailBudgetBytes()
               && bytes * shards.size() > limits.tailBudgetBytes());

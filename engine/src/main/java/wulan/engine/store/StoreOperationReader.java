@@ -48,7 +48,8 @@ final class StoreOperationReader implements ShardStore.OperationReader {
   /**
    * Takes ownership of {@code checkpoint}.
    *
-   * @param maxCatchUpValueBytes the most bytes of the head and the large values of one write, or {@link #SCAN}
+   * @param maxCatchUpValueBytes the most bytes of the head and the large values of one write, or
+   *     {@link #SCAN}
    */
   StoreOperationReader(
       Checkpoint checkpoint, long afterSeqNo, long maxCatchUpValueBytes, boolean tombstonesOnly) {

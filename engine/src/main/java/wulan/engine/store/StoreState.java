@@ -1,6 +1,5 @@
 package wulan.engine.store;
 
-import wulan.engine.store.file.OverflowBudget;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +9,7 @@ import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.document.IndexSchema;
+import wulan.engine.store.file.OverflowBudget;
 import wulan.engine.store.file.StoreFiles;
 import wulan.engine.store.segment.DiskSegment;
 import wulan.engine.store.segment.Segment;
@@ -214,7 +214,9 @@ final class StoreState {
     uncommittedValueBytes = appender.getUncommittedBytes();
     tail.setGrowthListener(usage.getGrowthListener());
     releaseWrittenValues();
-    usage.updateTail(tail.getMemoryBytes() + appender.getUnwrittenBytes() - overflowValueBytes, tail.getDocCount());
+    usage.updateTail(
+        tail.getMemoryBytes() + appender.getUnwrittenBytes() - overflowValueBytes,
+        tail.getDocCount());
   }
 
   /** Returns the name of a value file that the caller is to sync now, or null. */

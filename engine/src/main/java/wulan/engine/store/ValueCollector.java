@@ -1,6 +1,5 @@
 package wulan.engine.store;
 
-import wulan.engineapi.store.CorruptRecordException;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -20,6 +19,7 @@ import wulan.engine.store.value.ValueCompaction;
 import wulan.engine.store.value.ValueFile;
 import wulan.engine.store.value.ValueFileSet;
 import wulan.engine.store.value.ValueReference;
+import wulan.engineapi.store.CorruptRecordException;
 
 /**
  * Collects the garbage in a store's value files while operations are applied. Thread-safe; one

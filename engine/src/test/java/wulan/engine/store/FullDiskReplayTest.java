@@ -24,7 +24,10 @@ class FullDiskReplayTest {
     StoreMaintenance maintenance = TestIndices.createMaintenance(TAIL_BUDGET_BYTES, 2048);
     try (LuceneStoreProvider provider =
         new LuceneStoreProvider(
-            root, TestIndices.SCHEMAS, maintenance, path -> directory = new FaultyDirectory(path))) {
+            root,
+            TestIndices.SCHEMAS,
+            maintenance,
+            path -> directory = new FaultyDirectory(path))) {
       ShardStore store = provider.openStore(SHARD_ID, INDEX);
       setDiskFull(true);
 

@@ -1,16 +1,16 @@
 package wulan.engine.store;
 
-import java.util.Arrays;
-import java.io.File;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static wulan.engine.store.ListingHistory.INDEX;
 import static wulan.engine.store.TestIndices.SHARD_ID;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.AfterEach;

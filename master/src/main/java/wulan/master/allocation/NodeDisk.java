@@ -1,11 +1,11 @@
 package wulan.master.allocation;
 
-import wulan.runtime.ShardId;
-import java.util.Map;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Nanos;
+import wulan.runtime.ShardId;
 import wulan.runtime.disk.Disk;
 import wulan.state.node.DiskWatermark;
 

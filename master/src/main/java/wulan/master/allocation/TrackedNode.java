@@ -1,7 +1,7 @@
 package wulan.master.allocation;
 
-import java.util.Collections;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;

@@ -14,7 +14,6 @@ import wulan.runtime.NodeId;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Unit;
 import wulan.runtime.codec.TypeId;
-import wulan.runtime.disk.CorruptDataException;
 import wulan.runtime.disk.RecordFile;
 import wulan.runtime.network.Lane;
 import wulan.runtime.network.Message;

@@ -1,8 +1,8 @@
 package wulan.replication.group;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 import wulan.replication.log.ShardLog;
 import wulan.replication.recovery.RecoveryBackpressure;
 import wulan.replication.write.IndexingCostWindow;
@@ -110,7 +110,6 @@ public final class ReplicaProgress {
 
   /** See {@link StreamMessage.Ack#damaged}; null before the first acknowledgement. */
   private @Nullable Boolean damaged;
-
 
   /** The primary's commit points at the last tick, and at the one before it. */
   private long lastTickCommitPoint = Long.MAX_VALUE;

@@ -6,7 +6,6 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.runtime.NodeRuntime;
-import wulan.runtime.disk.CorruptDataException;
 import wulan.runtime.disk.RecordFile;
 
 /**

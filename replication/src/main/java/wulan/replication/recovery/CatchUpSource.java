@@ -1,6 +1,5 @@
 package wulan.replication.recovery;
 
-import wulan.runtime.Cancellable;
 import java.io.IOException;
 import java.util.List;
 import wulan.engineapi.store.Operation;
@@ -14,6 +13,7 @@ import wulan.replication.recovery.RecoveryMessages.ChangeBatch;
 import wulan.replication.recovery.RecoveryMessages.ChangeRange;
 import wulan.replication.store.StoreDriver;
 import wulan.runtime.Callback;
+import wulan.runtime.Cancellable;
 import wulan.runtime.ShardId;
 
 /**

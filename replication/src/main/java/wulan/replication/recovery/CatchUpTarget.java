@@ -1,7 +1,5 @@
 package wulan.replication.recovery;
 
-import wulan.runtime.disk.Disk;
-import wulan.runtime.Cancellable;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -16,10 +14,11 @@ import wulan.replication.recovery.RecoveryMessages.ChangeBatch;
 import wulan.replication.recovery.RecoveryMessages.ChangeRange;
 import wulan.replication.store.StoreFailures;
 import wulan.runtime.Callback;
+import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeIdentity;
-import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
+import wulan.runtime.disk.Disk;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexState;
 

@@ -1,10 +1,10 @@
 package wulan.replication.recovery;
 
-import java.util.TreeMap;
-import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import wulan.engineapi.store.ShardStore;
@@ -181,7 +181,9 @@ public final class RecoverySource {
     CommittedHistory history = describeHistory();
     long allocationId =
         request.allocationId() != 0 ? request.allocationId() : findAllocationId(senderId);
-    if (allocationId == 0 || context.scheduler.getNanos() < verifiedUntilNanos.getOrDefault(allocationId, Long.MIN_VALUE)) {
+    if (allocationId == 0
+        || context.scheduler.getNanos()
+            < verifiedUntilNanos.getOrDefault(allocationId, Long.MIN_VALUE)) {
       reply.onSuccess(history);
       return;
     } else if (verifyingStore) {
@@ -192,7 +194,8 @@ public final class RecoverySource {
         Callback.createCallback(
             _ -> {
               verifyingStore = false;
-              verifiedUntilNanos.put(allocationId, context.scheduler.getNanos() + MAX_VERIFICATION_AGE_NANOS);
+              verifiedUntilNanos.put(
+                  allocationId, context.scheduler.getNanos() + MAX_VERIFICATION_AGE_NANOS);
               try {
                 reply.onSuccess(describeHistory());
               } catch (WulanException refusal) {

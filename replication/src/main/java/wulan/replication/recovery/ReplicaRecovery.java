@@ -1,6 +1,5 @@
 package wulan.replication.recovery;
 
-import wulan.runtime.Cancellable;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +13,7 @@ import wulan.replication.log.RequestTable;
 import wulan.replication.log.ShardLog;
 import wulan.replication.shard.TermState;
 import wulan.runtime.Callback;
+import wulan.runtime.Cancellable;
 
 /**
  * The primary's side of bringing one other copy to the point from which it can be streamed to. It

@@ -69,7 +69,7 @@ final class CapacityReporter {
             context.processorCount,
             context.trafficMonitor.getMedianSearchNanos(),
             new TreeMap<>(bytesByShard),
- unassignedBytes),
+            unassignedBytes),
         CapacityReport.INTERVAL_NANOS,
         Callback.createCallback(
             response -> response.successorsByShard().forEach(this::handOverPrimary), _ -> {}));

@@ -1,6 +1,5 @@
 package wulan.replication.shard;
 
-import wulan.state.ClusterState;
 import java.io.IOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -8,13 +7,15 @@ import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.disk.Disk;
 import wulan.runtime.task.BlockingExecutor;
+import wulan.state.ClusterState;
 import wulan.state.ClusterView;
 import wulan.state.settings.ClusterSettings;
 import wulan.wal.WriteAheadLog;
 
 /**
- * Follows the free space of the file systems of the node's stores and of its WAL, and tells when one is at the flood stage, in which the
- * node takes no new operations. Data loop only, unless noted.
+ * Follows the free space of the file systems of the node's stores and of its WAL, and tells when
+ * one is at the flood stage, in which the node takes no new operations. Data loop only, unless
+ * noted.
  */
 public final class DiskMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(DiskMonitor.class);
@@ -70,8 +71,8 @@ public final class DiskMonitor {
   }
 
   /**
-   * Returns the usage of at most a second ago: that of the WAL's file system at its flood stage, and
-   * otherwise that of the stores'. Thread-safe.
+   * Returns the usage of at most a second ago: that of the WAL's file system at its flood stage,
+   * and otherwise that of the stores'. Thread-safe.
    */
   public Disk.Usage getUsage() {
     return walFull ? usages.wal : usages.stores;

@@ -1,6 +1,5 @@
 package wulan.replication.shard;
 
-import wulan.replication.store.ReplicaMonitor;
 import static java.util.Objects.requireNonNull;
 
 import java.util.OptionalLong;
@@ -22,6 +21,7 @@ import wulan.replication.protocol.ShardFailures;
 import wulan.replication.recovery.FileCopyTarget;
 import wulan.replication.recovery.RecoveryTarget;
 import wulan.replication.store.FileRetention;
+import wulan.replication.store.ReplicaMonitor;
 import wulan.replication.store.StoreApplier;
 import wulan.replication.store.StoreDriver;
 import wulan.replication.store.StoreFailureState;
@@ -266,7 +266,9 @@ public final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy
 
   /** Returns the size of the closed store, or 0 if it is open or has not been inspected. */
   long getClosedBytes() {
-    return lifecycle.getState() instanceof Closed(var files) && files != null ? files.sizeBytes() : 0;
+    return lifecycle.getState() instanceof Closed(var files) && files != null
+        ? files.sizeBytes()
+        : 0;
   }
 
   /** {@code storeStats} is null if the store is not open. */

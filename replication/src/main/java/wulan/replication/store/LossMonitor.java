@@ -1,6 +1,5 @@
 package wulan.replication.store;
 
-import wulan.runtime.WulanException;
 import java.util.Iterator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -10,6 +9,7 @@ import wulan.runtime.Callback;
 import wulan.runtime.Nanos;
 import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
+import wulan.runtime.WulanException;
 
 /** Counts and logs the lost documents of an open store. Data loop only. */
 public final class LossMonitor {

@@ -1,6 +1,5 @@
 package wulan.replication.write;
 
-import wulan.engineapi.source.PartialSource;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import wulan.api.write.WriteItem;
 import wulan.engineapi.document.DocumentProcessor;
+import wulan.engineapi.source.PartialSource;
 import wulan.engineapi.source.ValueSelector;
 import wulan.engineapi.store.CorruptRecordException;
 import wulan.engineapi.store.Operation;
@@ -127,7 +127,9 @@ final class RecordView {
     }
   }
 
-  /** Returns {@code source} with the values that it keeps of {@code head}, or null if one is lost. */
+  /**
+   * Returns {@code source} with the values that it keeps of {@code head}, or null if one is lost.
+   */
   @Nullable PartialSource findWholeSource(PartialSource source, Operation head) throws IOException {
     try {
       return source.isWhole()

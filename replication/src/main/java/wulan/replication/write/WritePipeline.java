@@ -1,6 +1,5 @@
 package wulan.replication.write;
 
-import wulan.replication.group.ReplicaProgress;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.engineapi.store.Operation;
 import wulan.engineapi.store.ShardClock;
 import wulan.replication.ReplicationContext;
+import wulan.replication.group.ReplicaProgress;
 import wulan.replication.group.ReplicationGroup;
 import wulan.replication.log.LogEntry;
 import wulan.replication.log.ShardLog;

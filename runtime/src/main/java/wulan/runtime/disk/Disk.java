@@ -51,7 +51,10 @@ public interface Disk {
   /** Returns a subdirectory, durably creating it if absent. */
   Disk openDirectory(String name) throws IOException;
 
-  /** Returns the size and the free space of the file system; for a data directory, that of the stores. */
+  /**
+   * Returns the size and the free space of the file system; for a data directory, that of the
+   * stores.
+   */
   Usage getUsage() throws IOException;
 
   /** File system space in bytes. */

@@ -1,6 +1,5 @@
 package wulan.runtime.disk;
 
-import wulan.runtime.codec.UnsupportedFormatException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
@@ -10,6 +9,7 @@ import org.slf4j.LoggerFactory;
 import wulan.runtime.codec.Codec;
 import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.RecordCodec;
+import wulan.runtime.codec.UnsupportedFormatException;
 
 /**
  * A small file that holds one value and is replaced atomically. Layout: format version (4 bytes),

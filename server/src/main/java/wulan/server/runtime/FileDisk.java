@@ -29,7 +29,9 @@ public record FileDisk(Path directory, @Nullable DiskReserve reserve, boolean du
   private static final Set<String> COPY_ON_WRITE_TYPES = Set.of("apfs", "bcachefs", "btrfs", "zfs");
   private static final int RESERVE_FILE_COUNT = 64;
 
-  /** The subdirectory of a data directory that has the stores, and can be a file system of its own. */
+  /**
+   * The subdirectory of a data directory that has the stores, and can be a file system of its own.
+   */
   private static final String SHARDS_NAME = "shards";
 
   public FileDisk(Path directory) {

@@ -1,9 +1,9 @@
 package wulan.state.admin;
 
-import wulan.runtime.codec.Since;
 import java.util.Map;
 import wulan.runtime.Nanos;
 import wulan.runtime.ShardId;
+import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 import wulan.runtime.network.Message;
 import wulan.runtime.network.Request;
@@ -17,13 +17,16 @@ import wulan.runtime.network.Request;
  */
 @TypeId(6483)
 public record CapacityReport(
-    int processorCount, long medianSearchNanos, Map<ShardId, Long> bytesByShard,
+    int processorCount,
+    long medianSearchNanos,
+    Map<ShardId, Long> bytesByShard,
     @Since(value = 5, droppable = true) Map<ShardId, Long> unassignedBytesByShard)
     implements Request<CapacityReport.Response> {
   public static final long INTERVAL_NANOS = Nanos.ofSeconds(5);
 
   /** Describes a node without unassigned files. */
-  public CapacityReport(int processorCount, long medianSearchNanos, Map<ShardId, Long> bytesByShard) {
+  public CapacityReport(
+      int processorCount, long medianSearchNanos, Map<ShardId, Long> bytesByShard) {
     this(processorCount, medianSearchNanos, bytesByShard, Map.of());
   }
 

@@ -1,6 +1,7 @@
 package wulan.engine.store.file;
 
 import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;

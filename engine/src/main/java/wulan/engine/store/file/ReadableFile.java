@@ -1,7 +1,5 @@
 package wulan.engine.store.file;
 
-import org.apache.lucene.util.IOUtils;
-import org.jspecify.annotations.Nullable;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -9,6 +7,8 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.util.zip.CRC32C;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 import wulan.engineapi.store.ReadFailedException;
 import wulan.runtime.disk.CorruptDataException;
 

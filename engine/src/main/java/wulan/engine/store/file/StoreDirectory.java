@@ -1,7 +1,5 @@
 package wulan.engine.store.file;
 
-import wulan.engineapi.store.StoreRefusedException;
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -15,6 +13,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+import wulan.engineapi.store.StoreRefusedException;
 
 /**
  * The file system calls of one store. Tests override them to inject power losses, read errors and

@@ -1,7 +1,5 @@
 package wulan.engine.store.segment;
 
-import wulan.engine.store.file.OverflowBudget;
-import wulan.runtime.codec.Feature;
 import static java.util.Objects.requireNonNull;
 
 import com.github.luben.zstd.ZstdCompressCtx;
@@ -18,11 +16,13 @@ import org.jspecify.annotations.Nullable;
 import wulan.engine.index.format.IndexMerger;
 import wulan.engine.index.format.OrderGoal;
 import wulan.engine.store.file.BlockFileWriter;
+import wulan.engine.store.file.OverflowBudget;
 import wulan.engine.store.file.StoreFiles;
 import wulan.engine.store.value.ValueAppender;
 import wulan.engineapi.store.CorruptRecordException;
 import wulan.engineapi.store.JobRecordIds;
 import wulan.engineapi.store.Operation;
+import wulan.runtime.codec.Feature;
 import wulan.runtime.codec.FormatVersions;
 
 /**
