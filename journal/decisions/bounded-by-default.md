@@ -12,6 +12,7 @@ the decompounder (L15), a locale tag (V103) or a date format (V104).
 - **Filters.** `FilterGuard` wraps every token filter whose type is not declared to map or remove single tokens. It limits the input token's length, reports growth to `ExpansionLimits`, and
   charges emitted tokens to the request's `StepBudget`. The budget grows with the text's offsets and not with a filter's input, or else a chain that doubles tokens would fund itself.
 - **Work inside one token** is invisible to that guard. `IcuNormalization` works in pieces of 512 characters, `IcuTransformFilter` meters the text that ICU edits, and `beider_morse` is charged an estimate.
+  Lucene's `simple_pattern` tokenizers are quadratic for `a*b` on a run of `a`, and cannot be metered, so `AutomatonTokenizer` replaces them.
 - `ArchitectureTest.onlyItsWrapperPassesTextToALibrary` allows the pattern, locale, date, number format and ICU calls only in their wrappers, or on constants.
 
 ## Options that were rejected
@@ -31,4 +32,4 @@ The estimate for `beider_morse` comes from 200 random words of each shape, on a 
 
 ## What remains
 
-A committed text has no limit of steps in a filter, because 0.4.0 had none. The `simple_pattern` tokenizers are quadratic for a pattern such as `a*b` on a long run of `a`.
+A committed text has no limit of steps in a filter, because 0.4.0 had none.

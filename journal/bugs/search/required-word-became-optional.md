@@ -7,5 +7,7 @@
 **Fix.** A placeholder records whether it was a synonym, and such an empty path is dropped. A rule such as `in => in, inch` emits the typed word as a synonym;
 the comparison with the indexed text (`journal/decisions/own-text-alternative.md`) makes that clause optional again. The same search found that
 `query_string` made a typed stop word's synonyms required inside a group, which is fixed too.
+A property test over random chains found one more trigger: `length` or `stop` after `edge_ngram` removed one n-gram of the typed word, and its placeholder made the whole word optional.
+A placeholder beside another form of the same word is now dropped. That test also found a phrase that failed with a 500, because a garbled graph ended in a section without a term.
 
-**Cost.** None. **Test.** `OwnTextTest.findsOnlyTheExpectedTitle`.
+**Cost.** None. **Test.** `OwnTextTest.findsOnlyTheExpectedTitle` and `neitherLosesNorIgnoresAWordThroughSearchSynonyms`.

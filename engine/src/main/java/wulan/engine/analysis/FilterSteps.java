@@ -6,8 +6,8 @@ import wulan.runtime.WulanException;
 import wulan.runtime.regex.StepBudget;
 
 /**
- * The work of one token filter on one text, in the steps of a {@link StepBudget}. Each character of
- * the text adds to the budget. Not thread-safe.
+ * The work of one token filter or tokenizer on one text, in the steps of a {@link StepBudget}. Each
+ * character of the text adds to the budget. Not thread-safe.
  */
 final class FilterSteps {
   /** Most texts take fewer steps, and so need no budget. */
@@ -50,7 +50,7 @@ final class FilterSteps {
     }
     if (!budget.tryChargeFilter(pendingStepCount, (int) pendingLength)) {
       throw WulanException.createIllegalArgument(
-          "the token filter [%s] exceeds the limit of steps for one document or query; shorten the text"
+          "the analysis component [%s] exceeds the limit of steps for one document or query; shorten the text"
               .formatted(filterName));
     }
     pendingStepCount = 0;

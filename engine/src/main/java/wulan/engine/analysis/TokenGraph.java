@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
@@ -172,7 +174,11 @@ public final class TokenGraph {
       }
       start = end;
     }
-    return sections;
+    // A filter that garbles a graph can leave terms that no path reaches.
+    while (!sections.isEmpty() && sections.getLast().getFirst().isGap()) {
+      sections.removeLast();
+    }
+    return sections.isEmpty() ? listPositions() : sections;
   }
 
   /**
@@ -283,6 +289,16 @@ public final class TokenGraph {
     }
   }
 
+  /** A word is no gap if a filter has removed only some of its forms, such as its short n-grams. */
+  private static void dropRemovedVariants(List<Token> tokens) {
+    Set<Integer> wordEnds =
+        tokens.stream()
+            .filter(token -> token.term() != null && !token.isSynonym())
+            .map(Token::endPosition)
+            .collect(Collectors.toSet());
+    tokens.removeIf(token -> token.term() == null && wordEnds.contains(token.endPosition()));
+  }
+
   private void addTokens(TokenStream stream) throws IOException {
     TermToBytesRefAttribute bytes = stream.getAttribute(TermToBytesRefAttribute.class);
     PositionIncrementAttribute increment = stream.addAttribute(PositionIncrementAttribute.class);
@@ -313,9 +329,16 @@ public final class TokenGraph {
               offset.endOffset()));
       hasPlaceholders |= term == null;
       hasSynonyms |= tokens.getLast().isSynonym();
-      hasUnequalAlternatives |= (term == null) != (tokens.getFirst().term() == null);
     }
     stream.end();
+    if (hasPlaceholders) {
+      for (List<Token> tokens : tokensByPosition.values()) {
+        dropRemovedVariants(tokens);
+        hasUnequalAlternatives |=
+            tokens.stream()
+                .anyMatch(token -> (token.term() == null) != (tokens.getFirst().term() == null));
+      }
+    }
 
     endsWithToken = lastEndOffset == offset.endOffset();
   }

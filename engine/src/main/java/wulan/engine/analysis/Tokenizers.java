@@ -16,11 +16,10 @@ import org.apache.lucene.analysis.core.LetterTokenizer;
 import org.apache.lucene.analysis.icu.segmentation.ICUTokenizer;
 import org.apache.lucene.analysis.ngram.EdgeNGramTokenizer;
 import org.apache.lucene.analysis.ngram.NGramTokenizer;
-import org.apache.lucene.analysis.pattern.SimplePatternSplitTokenizer;
-import org.apache.lucene.analysis.pattern.SimplePatternTokenizer;
 import org.apache.lucene.analysis.th.ThaiTokenizer;
 import org.apache.lucene.analysis.util.CharTokenizer;
 import org.apache.lucene.util.automaton.Automaton;
+import org.apache.lucene.util.automaton.CharacterRunAutomaton;
 import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
 import wulan.engine.query.Regexps;
 import wulan.runtime.regex.BoundedPattern;
@@ -58,10 +57,8 @@ final class Tokenizers {
       }
       case "simple_pattern", "simple_pattern_split" -> {
         options.requireVersion(4, "type [" + type + "]");
-        Automaton automaton = compileSimplePattern(options);
-        yield type.equals("simple_pattern")
-            ? () -> new SimplePatternTokenizer(automaton)
-            : () -> new SimplePatternSplitTokenizer(automaton);
+        CharacterRunAutomaton automaton = new CharacterRunAutomaton(compileSimplePattern(options));
+        yield () -> new AutomatonTokenizer(automaton, type.equals("simple_pattern_split"));
       }
       case "pattern" -> {
         BoundedPattern pattern = options.getPattern("\\W+");

@@ -23,6 +23,8 @@ import org.apache.lucene.analysis.core.WhitespaceTokenizer;
 import org.apache.lucene.analysis.icu.ICUFoldingFilter;
 import org.apache.lucene.analysis.icu.ICUNormalizer2CharFilter;
 import org.apache.lucene.analysis.icu.ICUTransformFilter;
+import org.apache.lucene.analysis.pattern.SimplePatternSplitTokenizer;
+import org.apache.lucene.analysis.pattern.SimplePatternTokenizer;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.junit.jupiter.api.Test;
@@ -168,14 +170,45 @@ class FilterLimitsTest {
 
   @Test
   void refusesALargeSimplePatternUnlessItIsStored() {
-    IndexMetadata index =
-        createIndex(
-            MAPPING,
-            "{'analysis.analyzer.a.tokenizer':'t','analysis.tokenizer.t.type':'simple_pattern',"
-                + "'analysis.tokenizer.t.pattern':'(a{60}){60}|b'}");
+    IndexMetadata index = createPatternIndex("simple_pattern", "(a{60}){60}|b");
 
     assertRefusal(() -> validator.findPreparation(index, true), "too complex");
     assertThat(listIndexedTerms(index, "{'title':'b'}")).containsExactly("b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"simple_pattern", "simple_pattern_split"})
+  void refusesATextOnWhichASimplePatternIsQuadraticUnlessItIsStored(String type) {
+    IndexMetadata index = createPatternIndex(type, "a*b");
+    String source = "{'title':'b" + "a".repeat(12_000) + "'}";
+
+    assertRefusal(() -> validateWrite(index, null, source), "limit of steps");
+    assertThat(listIndexedTerms(index, source)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "a*b", "[ab]{2,3}", "a?", "[^a]+", "a(bc)*|c", "𝐀b", "[^𝐀]"})
+  void givesTheTokensOfLucenesSimplePatternTokenizers(String pattern) throws IOException {
+    Random random = new Random(1);
+    List<String> letters = List.of("a", "a", "b", "c", " ", "𝐀");
+    for (int round = 0; round < 400; round++) {
+      String text =
+          random
+              .ints(random.nextInt(12), 0, letters.size())
+              .mapToObj(letters::get)
+              .collect(Collectors.joining());
+      boolean splits = round % 2 == 0;
+      Tokenizer expected =
+          splits ? new SimplePatternSplitTokenizer(pattern) : new SimplePatternTokenizer(pattern);
+      expected.setReader(new StringReader(text));
+      Analyzer analyzer =
+          getAnalyzer(
+              createPatternIndex(splits ? "simple_pattern_split" : "simple_pattern", pattern));
+
+      assertThat(listTokens(analyzer.tokenStream("", text)))
+          .as("[%s], split: %s", text, splits)
+          .isEqualTo(listTokens(expected));
+    }
   }
 
   @Test
@@ -204,6 +237,13 @@ class FilterLimitsTest {
         "{'analysis.analyzer.a.tokenizer':'%s','analysis.analyzer.a.filter':'c','analysis.filter.c.type':'%s'%s}"
             .formatted(
                 tokenizer, type, option.isEmpty() ? "" : ",'analysis.filter.c." + option + "'"));
+  }
+
+  private static IndexMetadata createPatternIndex(String type, String pattern) {
+    return createIndex(
+        MAPPING,
+        "{'analysis.analyzer.a.tokenizer':'t','analysis.tokenizer.t.type':'%s','analysis.tokenizer.t.pattern':'%s'}"
+            .formatted(type, pattern));
   }
 
   private static Analyzer getAnalyzer(IndexMetadata index) {

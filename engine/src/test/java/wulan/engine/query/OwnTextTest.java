@@ -89,9 +89,7 @@ class OwnTextTest {
     int searchCount = 0;
     for (int seed = 0; seed < CHAIN_COUNT; seed++) {
       Random random = new Random(seed);
-      List<String> filters = new ArrayList<>(pickElements(random, OTHER_FILTERS, 3));
-      filters.addAll(pickElements(random, SYNONYM_FILTERS, 2));
-      Collections.shuffle(filters, random);
+      List<String> filters = createRandomChain(random);
       List<String> indexFilters = new ArrayList<>(filters);
       if (random.nextInt(3) > 0) {
         indexFilters.removeAll(SYNONYM_FILTERS);
@@ -120,6 +118,54 @@ class OwnTextTest {
     assertThat(searchCount).isGreaterThan(CHAIN_COUNT * QUERIES.size() * 6);
   }
 
+  /** The analyzer without the synonyms decides which documents have the text's words. */
+  @Test
+  void neitherLosesNorIgnoresAWordThroughSearchSynonyms() throws IOException {
+    List<String> errors = new ArrayList<>();
+    for (int seed = 0; seed < CHAIN_COUNT; seed++) {
+      Random random = new Random(seed);
+      List<String> filters = createRandomChain(random);
+      List<String> indexFilters = new ArrayList<>(filters);
+      indexFilters.removeAll(SYNONYM_FILTERS);
+      ObjectNode definition = createDefinition(indexFilters, filters, "text");
+      for (int round = 0; round < 3; round++) {
+        List<String> words = new ArrayList<>(pickElements(random, WORDS, 4));
+        String text = String.join(" ", words);
+        String longer = "qqq " + text + " vvv";
+        String omittedWord = words.set(random.nextInt(words.size()), "zzz");
+        String different = String.join(" ", words);
+        List<String> titles = selectSearchableTitles(definition, List.of(longer, different));
+        try (LocalIndices indices = createIndices(seed + "-" + round, definition, titles)) {
+          // The type synonym puts the further words of a synonym beside the text's next words.
+          boolean hasSynonymOfWord =
+              filters.contains("flat")
+                  || listIds(runSearch(indices, QUERIES.get(3).formatted(omittedWord)))
+                      .contains(different);
+          for (String template :
+              List.of(
+                  "{'match_phrase': {'title': {'query': '%s', 'analyzer': '%s'}}}",
+                  "{'match': {'title': {'query': '%s', 'analyzer': '%s', 'operator': 'and'}}}")) {
+            JsonNode plain = runSearch(indices, template.formatted(text, "indexing"));
+            String query = template.formatted(text, "searching");
+            JsonNode response = runSearch(indices, query);
+            if (listIds(plain).contains(longer)
+                && !listIds(response).contains(longer)
+                && !exceedsClauseLimit(response)) {
+              errors.add(filters + " " + query + " misses " + longer);
+            }
+            if (!hasSynonymOfWord
+                && !listIds(plain).isEmpty()
+                && !listIds(plain).contains(different)
+                && listIds(response).contains(different)) {
+              errors.add(filters + " " + query + " finds " + different);
+            }
+          }
+        }
+      }
+    }
+    assertThat(errors).isEmpty();
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -139,6 +185,7 @@ class OwnTextTest {
       compounds                 | flat compounds              | and    | case hp                      | hp case                      | case
       shingle                   | graph shingle               | and    | big sofa bed                 | bed and big sofa             | big bed
       graph                     | graph                       | phrase | usb c charger                | new usb c charger            | usb c wall charger
+      prefixes long             | graph prefixes long         | and    | wooden chair                 | wooden chair                 | steel chair
       lowercase                 | mapped                      | and    | big tv                       | big television               | big tv
       porter_stem               | graph                       | and    | sofa covers                  |                              | sofa covers
       """)
@@ -190,6 +237,13 @@ class OwnTextTest {
           .containsExactly("the chair");
       assertThat(listIds(runSearch(indices, query.formatted("bed the ")))).isEmpty();
     }
+  }
+
+  private static List<String> createRandomChain(Random random) {
+    List<String> filters = new ArrayList<>(pickElements(random, OTHER_FILTERS, 3));
+    filters.addAll(pickElements(random, SYNONYM_FILTERS, 2));
+    Collections.shuffle(filters, random);
+    return filters;
   }
 
   /** Omits the titles that a write refuses, and those that leave no term. */
