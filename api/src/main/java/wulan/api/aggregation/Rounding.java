@@ -22,8 +22,21 @@ public sealed interface Rounding {
   /** Returns the key of the bucket after the one with {@code key}. */
   double getNextKey(double key);
 
+  /**
+   * Returns whether the key is known never to fall as a value rises from {@code min} to {@code
+   * max}.
+   */
+  default boolean isMonotonic(double min, double max) {
+    return false;
+  }
+
   @TypeId(1)
   record Numeric(double interval, double offset) implements Rounding {
+    @Override
+    public boolean isMonotonic(double min, double max) {
+      return true;
+    }
+
     @Override
     public double getKey(double value) {
       // Adding 0.0 turns -0.0 into 0.0.
@@ -56,6 +69,30 @@ public sealed interface Rounding {
                   .toInstant()
                   .toEpochMilli();
       return (double) (start + offsetMillis);
+    }
+
+    /**
+     * The key of a fixed interval is the last of a fixed set of instants. That of a calendar unit
+     * falls where the zone sets its clocks back across the start of a bucket.
+     */
+    @Override
+    public boolean isMonotonic(double min, double max) {
+      if (unit == null) {
+        return true;
+      }
+      ZoneRules rules = ZoneId.of(timeZone).getRules();
+      for (ZoneOffsetTransition transition =
+              rules.nextTransition(Instant.ofEpochMilli((long) min - offsetMillis));
+          transition != null;
+          transition = rules.nextTransition(transition.getInstant())) {
+        double value = (double) (transition.getInstant().toEpochMilli() + offsetMillis);
+        if (value > max) {
+          break;
+        } else if (transition.isOverlap() && getKey(value) < getKey(value - 1)) {
+          return false;
+        }
+      }
+      return true;
     }
 
     /**

@@ -12,7 +12,8 @@ import wulan.engine.index.Workspace;
 
 /**
  * Documents of one segment, each with the ordinal of the parent bucket that it falls into. Doc IDs
- * never decrease, and all entries of one document are in the same batch.
+ * never decrease, and all entries of one top-level document and of its nested documents are in the
+ * same batch.
  */
 public final class DocumentBatch {
   public static final int TARGET_SIZE = 1024;

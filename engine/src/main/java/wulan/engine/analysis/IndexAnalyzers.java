@@ -219,6 +219,7 @@ public final class IndexAnalyzers {
                 false,
                 _ -> true,
                 1,
+                language.analyzesWordByWord(),
                 DEFAULT_POSITION_INCREMENT_GAP);
           }
         };
@@ -235,6 +236,7 @@ public final class IndexAnalyzers {
         analyzer.lowercasesAscii(),
         analyzer.knownIndexable(),
         analyzer.expansionFactor(),
+        analyzer.hasDistinctPositions(),
         gap);
   }
 
@@ -373,6 +375,7 @@ public final class IndexAnalyzers {
           readerStages.isEmpty() && analyzer.lowercasesAscii(),
           alwaysIndexable ? text -> containsNone(text, triggerCharacters) : _ -> false,
           Expansion.estimateFactor(settings, tokenizer, tokenFilters),
+          TokenPositions.areDistinct(settings, tokenizer, tokenFilters),
           DEFAULT_POSITION_INCREMENT_GAP);
     } catch (IllegalArgumentException | IOException exception) {
       throw WulanException.createIllegalArgument(

@@ -16,6 +16,7 @@ import org.apache.lucene.util.BytesRef;
  *     short, offsets never go backwards, and there is at most one position for each character
  * @param expansionFactor how many times its tokens repeat a character of the text: an upper bound
  *     for a text that is {@code knownIndexable}, and otherwise an estimate
+ * @param hasDistinctPositions whether each token is known to have a position of its own
  */
 public record NamedAnalyzer(
     String name,
@@ -24,6 +25,7 @@ public record NamedAnalyzer(
     boolean lowercasesAscii,
     Predicate<String> knownIndexable,
     int expansionFactor,
+    boolean hasDistinctPositions,
     int positionIncrementGap) {
   /** Returns the term of {@code text} under this normalizer. */
   public BytesRef normalizeText(String text) {

@@ -30,6 +30,7 @@ public final class ShingleAnalyzer extends AnalyzerWrapper {
         false,
         _ -> false,
         base.expansionFactor() * shingleSize,
+        base.hasDistinctPositions(),
         base.positionIncrementGap());
   }
 

@@ -20,8 +20,6 @@ public final class Similarities extends PerFieldSimilarityWrapper {
   private static final Map<String, FieldSimilarity> BUILT_IN =
       Map.of("BM25", FieldSimilarity.BM25, "boolean", FieldSimilarity.BOOLEAN);
 
-  public static final Similarities DEFAULT = new Similarities(Mapping.EMPTY, Settings.EMPTY);
-
   private final FieldSimilarity defaultSimilarity;
   private final Map<String, FieldSimilarity> similaritiesByField = new HashMap<>();
 

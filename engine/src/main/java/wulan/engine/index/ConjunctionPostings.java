@@ -6,16 +6,21 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The documents that have all of some terms, with the lowest of their frequencies and the bounds of
- * the rarest term. The document frequency and the first and last document are only bounds, and
- * there can be no match.
+ * The documents that have all of some terms, with the lowest frequency of the <em>bounding</em>
+ * ones and the bounds of the rarest of those. The document frequency and the first and last
+ * document are only bounds, and there can be no match.
  */
 sealed class ConjunctionPostings implements Postings permits PhrasePostings {
   private final Postings[] rarestFirst;
 
-  ConjunctionPostings(List<Postings> terms) {
+  /** The bounding terms, the rarest first. */
+  private final Postings[] boundingTerms;
+
+  /** Unless {@code boundsByAllTerms}, the first of {@code terms} is the only bounding one. */
+  ConjunctionPostings(List<Postings> terms, boolean boundsByAllTerms) {
     rarestFirst = terms.toArray(new Postings[0]);
     Arrays.sort(rarestFirst, Comparator.comparingInt(Postings::getDocFreq));
+    boundingTerms = boundsByAllTerms ? rarestFirst : new Postings[] {terms.getFirst()};
   }
 
   @Override
@@ -52,12 +57,15 @@ sealed class ConjunctionPostings implements Postings permits PhrasePostings {
     Workspace.getCurrent().returnSet(matches);
   }
 
-  /** Takes at most {@link DocCursor#BATCH_SIZE} documents. One that lacks a term can get 1. */
+  /**
+   * Takes at most {@link DocCursor#BATCH_SIZE} documents. One that lacks a term can get more than
+   * 0.
+   */
   @Override
   public void readFrequencies(int[] docs, int count, int[] frequencies) {
-    rarestFirst[0].readFrequencies(docs, count, frequencies);
+    boundingTerms[0].readFrequencies(docs, count, frequencies);
     Workspace.Batch batch = Workspace.getCurrent().acquireBatch();
-    for (int term = 1; term < rarestFirst.length; term++) {
+    for (int term = 1; term < boundingTerms.length; term++) {
       // Each further term is read only where it can lower a frequency above 1.
       int repeatedCount = 0;
       for (int i = 0; i < count; i++) {
@@ -65,7 +73,7 @@ sealed class ConjunctionPostings implements Postings permits PhrasePostings {
         batch.cursor.docs[repeatedCount] = docs[i];
         repeatedCount += (1 - frequencies[i]) >>> 31;
       }
-      rarestFirst[term].readFrequencies(batch.cursor.docs, repeatedCount, batch.integers);
+      boundingTerms[term].readFrequencies(batch.cursor.docs, repeatedCount, batch.integers);
       for (int i = 0; i < repeatedCount; i++) {
         frequencies[batch.indexes[i]] = Math.min(frequencies[batch.indexes[i]], batch.integers[i]);
       }
@@ -75,12 +83,12 @@ sealed class ConjunctionPostings implements Postings permits PhrasePostings {
 
   @Override
   public final int[] getBestImpacts() {
-    return rarestFirst[0].getBestImpacts();
+    return boundingTerms[0].getBestImpacts();
   }
 
   /** The tier can have documents that lack the other terms. */
   @Override
   public final @Nullable TopTier findTopTier() {
-    return rarestFirst[0].findTopTier();
+    return boundingTerms[0].findTopTier();
   }
 }

@@ -14,12 +14,15 @@ public final class PhrasePostings extends ConjunctionPostings {
 
   /**
    * {@code terms} have positions, and are in the order of their {@code positions} in the phrase.
+   *
+   * @param hasDistinctPositions whether no term is indexed twice at one position. Otherwise the
+   *     phrase can be more frequent than any term but the first.
    */
-  public PhrasePostings(List<Postings> terms, int[] positions) {
-    super(terms);
+  public PhrasePostings(List<Postings> terms, int[] positions, boolean hasDistinctPositions) {
+    super(terms, hasDistinctPositions);
     this.terms = terms;
     this.positions = positions;
-    approximation = new ConjunctionPostings(terms);
+    approximation = new ConjunctionPostings(terms, hasDistinctPositions);
   }
 
   @Override

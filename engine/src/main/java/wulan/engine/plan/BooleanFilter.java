@@ -1,8 +1,10 @@
 package wulan.engine.plan;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.apache.lucene.util.IOConsumer;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.column.SearchSegment;
 import wulan.engine.index.DocSet;
@@ -23,6 +25,10 @@ final class BooleanFilter extends Matcher {
   private final Matcher[] required;
   private final Matcher[] optional;
   private final Matcher[] prohibited;
+
+  /** The prohibited clauses with {@link Cost#SCRIPT}, which {@link #prohibited} lacks. */
+  private final Matcher[] fallibleProhibited;
+
   private final int minimumMatchCount;
   private final Cost cost;
 
@@ -42,17 +48,26 @@ final class BooleanFilter extends Matcher {
       boolean evaluatesAllClauses) {
     this.required = sortByCost(toArray(required));
     this.optional = toArray(optional);
-    this.prohibited = toArray(prohibited);
+    Matcher[] allProhibited = toArray(prohibited);
+    boolean canFail = getHighestCost(allProhibited, Cost.POSTINGS) == Cost.SCRIPT;
+    this.prohibited = canFail ? selectMatchers(prohibited, false) : allProhibited;
+    fallibleProhibited = canFail ? selectMatchers(prohibited, true) : NO_MATCHERS;
     this.minimumMatchCount = minimumMatchCount;
     this.evaluatesAllClauses = evaluatesAllClauses;
     this.cost =
         getHighestCost(
-            this.prohibited,
+            allProhibited,
             getHighestCost(this.optional, getHighestCost(this.required, Cost.POSTINGS)));
   }
 
   private static Matcher[] toArray(List<? extends Matcher> matchers) {
     return matchers.isEmpty() ? NO_MATCHERS : matchers.toArray(new Matcher[matchers.size()]);
+  }
+
+  private static Matcher[] selectMatchers(List<Matcher> matchers, boolean canFail) {
+    return matchers.stream()
+        .filter(matcher -> (matcher.getCost() == Cost.SCRIPT) == canFail)
+        .toArray(Matcher[]::new);
   }
 
   /** A stable insertion sort, which is linear for the usual long list of equal costs. */
@@ -86,6 +101,7 @@ final class BooleanFilter extends Matcher {
     bindAll(required, context);
     bindAll(optional, context);
     bindAll(prohibited, context);
+    bindAll(fallibleProhibited, context);
   }
 
   @Override
@@ -193,7 +209,10 @@ final class BooleanFilter extends Matcher {
   }
 
   private boolean isDisjunction() {
-    return minimumMatchCount == 1 && required.length == 0 && prohibited.length == 0;
+    return minimumMatchCount == 1
+        && required.length == 0
+        && prohibited.length == 0
+        && fallibleProhibited.length == 0;
   }
 
   @Override
@@ -240,10 +259,36 @@ final class BooleanFilter extends Matcher {
       }
     }
     if (prohibited.length > 0) {
-      DocSet excluded = findUnion(prohibited, context, docs);
-      docs.subtractSet(excluded);
-      context.workspace.returnSet(excluded);
+      removeMatches(prohibited, context, docs);
     }
+    if (cost != Cost.SCRIPT) {
+      retainOptionalMatches(context, docs);
+      return;
+    }
+    List<IOConsumer<DocSet>> steps = new ArrayList<>();
+    if (getHighestCost(optional, Cost.POSTINGS) == Cost.SCRIPT) {
+      steps.add(candidates -> retainOptionalMatches(context, candidates));
+    } else {
+      retainOptionalMatches(context, docs);
+    }
+    for (; index < required.length; index++) {
+      Matcher matcher = required[index];
+      steps.add(candidates -> matcher.retainMatches(context, candidates));
+    }
+    for (Matcher matcher : fallibleProhibited) {
+      steps.add(candidates -> removeMatches(new Matcher[] {matcher}, context, candidates));
+    }
+    FallibleSteps.applySteps(steps, context, docs);
+  }
+
+  private static void removeMatches(Matcher[] matchers, PlanContext context, DocSet docs)
+      throws IOException {
+    DocSet excluded = findUnion(matchers, context, docs);
+    docs.subtractSet(excluded);
+    context.workspace.returnSet(excluded);
+  }
+
+  private void retainOptionalMatches(PlanContext context, DocSet docs) throws IOException {
     if (minimumMatchCount > 1) {
       retainFrequentMatches(context, docs);
     } else if (minimumMatchCount == 1 || optional.length > 0) {
@@ -252,9 +297,6 @@ final class BooleanFilter extends Matcher {
         docs.intersectSet(union);
       }
       context.workspace.returnSet(union);
-    }
-    for (; index < required.length; index++) {
-      required[index].retainMatches(context, docs);
     }
   }
 

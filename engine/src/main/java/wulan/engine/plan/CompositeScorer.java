@@ -96,6 +96,17 @@ abstract class CompositeScorer extends ScoringMatcher {
     return true;
   }
 
+  /** Sums and maxima rise with each of their arguments. */
+  @Override
+  final boolean isMonotonic() {
+    for (ScoringMatcher child : children) {
+      if (!child.isMonotonic()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   @Override
   final void collectLeaves(List<Leaf> leaves) {
     for (ScoringMatcher child : children) {

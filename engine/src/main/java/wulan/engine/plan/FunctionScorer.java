@@ -82,6 +82,11 @@ final class FunctionScorer extends ScoringMatcher {
   }
 
   @Override
+  boolean isMonotonic() {
+    return combination.isMonotonic() && clause.isMonotonic();
+  }
+
+  @Override
   boolean isUnionOfLeaves() {
     return clause.isUnionOfLeaves();
   }

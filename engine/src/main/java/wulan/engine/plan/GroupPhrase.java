@@ -5,6 +5,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.column.SearchSegment;
+import wulan.engine.document.SchemaField;
 import wulan.engine.index.PhrasePostings;
 import wulan.engine.index.Postings;
 
@@ -33,7 +34,12 @@ final class GroupPhrase implements GroupPostings {
         }
         postings.add(termPostings);
       }
-      phrase = new PhrasePostings(postings, positions);
+      SchemaField field = context.schema.findField(terms.getFirst().getTerm().field());
+      phrase =
+          new PhrasePostings(
+              postings,
+              positions,
+              field != null && field.getIndexAnalyzer().hasDistinctPositions());
       postingsBySegment.put(context.segment, phrase);
     }
     return phrase;

@@ -3,9 +3,11 @@ package wulan.engine.plan;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
+import org.apache.lucene.search.QueryVisitor;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.Scorer;
 import org.apache.lucene.search.ScorerSupplier;
@@ -17,6 +19,8 @@ import wulan.engine.index.ArrayPostings;
 import wulan.engine.index.Cancellation;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.SortedDocs;
+import wulan.engine.query.CombinedScoreQuery;
+import wulan.engine.query.ScriptQuery;
 import wulan.runtime.WulanException;
 
 /** Any other clause: Lucene evaluates it, on the candidates only. */
@@ -30,6 +34,7 @@ final class LuceneMatcher extends ScoringMatcher.Leaf {
   private final Query query;
   private final boolean scored;
   private final float boost;
+  private final Cost cost;
   private final List<ScoreFailure> failures = new ArrayList<>();
   private @Nullable Weight weight;
   private int[] matchedDocs = {};
@@ -43,11 +48,33 @@ final class LuceneMatcher extends ScoringMatcher.Leaf {
     this.query = query;
     this.scored = scored;
     this.boost = boost;
+    cost = canFailToMatch(query) ? Cost.SCRIPT : Cost.LUCENE;
   }
 
   @Override
   Cost getCost() {
-    return Cost.LUCENE;
+    return cost;
+  }
+
+  /** Returns whether testing a document against {@code query} can run a script or a function. */
+  private static boolean canFailToMatch(Query query) {
+    var visitor =
+        new QueryVisitor() {
+          boolean canFail;
+
+          @Override
+          public void visitLeaf(Query leaf) {
+            canFail |= leaf instanceof ScriptQuery;
+          }
+
+          @Override
+          public QueryVisitor getSubVisitor(Occur occur, Query parent) {
+            canFail |= parent instanceof CombinedScoreQuery combined && !combined.keepsAllMatches();
+            return this;
+          }
+        };
+    query.visit(visitor);
+    return visitor.canFail;
   }
 
   @Override

@@ -19,7 +19,7 @@ abstract class Matcher {
     /** The positions of a phrase's terms. */
     POSITIONS,
     LUCENE,
-    /** A script can fail on the documents that any other clause excludes. */
+    /** A script or a {@code min_score} can fail on the documents that another clause excludes. */
     SCRIPT
   }
 

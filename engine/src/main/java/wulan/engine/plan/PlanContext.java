@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.engine.column.SearchGroup;
 import wulan.engine.column.SearchSegment;
 import wulan.engine.column.SearchShard;
-import wulan.engine.document.Similarities;
+import wulan.engine.document.IndexSchema;
 import wulan.engine.index.Cancellation;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.Workspace;
@@ -24,7 +24,7 @@ final class PlanContext {
   /** The statistics to score with, or null for each shard's own. */
   final @Nullable ScoreStatistics globalStatistics;
 
-  final Similarities similarities;
+  final IndexSchema schema;
 
   SearchShard shard;
   SearchSegment segment;
@@ -49,9 +49,9 @@ final class PlanContext {
 
   PlanContext(
       @Nullable ScoreStatistics globalStatistics,
-      Similarities similarities,
+      IndexSchema schema,
       Function<ShardSnapshot, IndexSearcher> searcherFactory) {
-    this.similarities = similarities;
+    this.schema = schema;
     this.globalStatistics = globalStatistics;
     this.searcherFactory = searcherFactory;
   }

@@ -21,7 +21,7 @@ import wulan.engine.column.ColumnQuery;
 import wulan.engine.column.EncodedBox;
 import wulan.engine.column.SearchGroup;
 import wulan.engine.column.SearchShard;
-import wulan.engine.document.Similarities;
+import wulan.engine.document.IndexSchema;
 import wulan.engine.index.DocCursor;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.Workspace;
@@ -91,10 +91,10 @@ public final class QueryPlan {
       Query query,
       boolean scored,
       @Nullable ScoreStatistics globalStatistics,
-      Similarities similarities,
+      IndexSchema schema,
       Function<ShardSnapshot, IndexSearcher> searcherFactory)
       throws IOException {
-    context = new PlanContext(globalStatistics, similarities, searcherFactory);
+    context = new PlanContext(globalStatistics, schema, searcherFactory);
     if (!scored) {
       addFilter(query);
     }
@@ -258,10 +258,14 @@ public final class QueryPlan {
     return scorer == null ? constantScore : Float.NaN;
   }
 
-  /** Returns the means to rank the bound group term by term, or null unless a few terms score. */
+  /**
+   * Returns the means to rank the bound group term by term, or null unless a few terms score and
+   * the query's score rises with theirs.
+   */
   public @Nullable TierRanker createTierRanker() {
     return scorer == null
             || !scorer.hasOnlyTerms()
+            || !scorer.root.isMonotonic()
             || scorer.leaves.size() > TierRanker.MAX_TERM_COUNT
         ? null
         : new TierRanker(this, context, scorer);

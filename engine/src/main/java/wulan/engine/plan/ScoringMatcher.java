@@ -49,6 +49,14 @@ abstract class ScoringMatcher extends Matcher {
    */
   abstract boolean isStateless();
 
+  /**
+   * Returns whether a lower or missing score of a leaf can neither raise the clause's score nor
+   * make it fail. Only then may a document be scored with a subset of its leaves.
+   */
+  boolean isMonotonic() {
+    return false;
+  }
+
   abstract void collectLeaves(List<Leaf> leaves);
 
   /** Returns whether a document matches exactly if any leaf does. */
@@ -80,6 +88,11 @@ abstract class ScoringMatcher extends Matcher {
 
     @Override
     final boolean isStateless() {
+      return true;
+    }
+
+    @Override
+    final boolean isMonotonic() {
       return true;
     }
 

@@ -30,7 +30,7 @@ final class SharedTermWeight implements TermWeight {
     List<GroupTerm> parts = term.listTerms();
     String field = parts.getFirst().getTerm().field();
     boolean isSynonyms = term instanceof GroupSynonyms;
-    similarity = isSynonyms ? FieldSimilarity.BM25 : context.similarities.getSimilarity(field);
+    similarity = context.schema.getSimilarities().getSimilarity(field);
     SharedSnapshot.FieldTotals totals = snapshot.getFieldTotals(field);
     averageLengths = totals.averageLengths();
     values = new float[snapshot.getSlotCount()];
@@ -52,10 +52,11 @@ final class SharedTermWeight implements TermWeight {
       // A shard without a match must not raise the bounds.
       if ((isSynonyms ? maxDocFreq : minDocFreq) > 0) {
         long docCount = totals.docCounts()[slot];
-        values[slot] =
+        float idf =
             isSynonyms
-                ? boost * FieldStatistics.computeIdf(docCount, maxDocFreq)
-                : similarity.constant() ? boost : boost * sumIdfs(docCount, docFreqs, slot);
+                ? FieldStatistics.computeIdf(docCount, maxDocFreq)
+                : sumIdfs(docCount, docFreqs, slot);
+        values[slot] = similarity.constant() ? boost : boost * idf;
         maxValue = Math.max(maxValue, values[slot]);
         maxAverageLength = Math.max(maxAverageLength, averageLengths[slot]);
       }

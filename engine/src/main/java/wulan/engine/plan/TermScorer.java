@@ -304,6 +304,13 @@ final class TermScorer extends ScoringMatcher.Leaf {
         fieldCounts == null
             ? context.shard.getFieldStatistics(field)
             : new FieldStatistics(field, fieldCounts.docCount(), fieldCounts.sumTotalTermFreq());
+    FieldSimilarity similarity = context.schema.getSimilarities().getSimilarity(field);
+    return new TermWeight.Uniform(
+        statistics.withSimilarity(similarity),
+        similarity.constant() ? boost : boost * computeIdf(context, statistics));
+  }
+
+  private float computeIdf(PlanContext context, FieldStatistics statistics) {
     if (term instanceof GroupSynonyms) {
       // Lucene takes the most frequent of the terms that the shard has.
       long maxDocFreq = 0;
@@ -312,18 +319,17 @@ final class TermScorer extends ScoringMatcher.Leaf {
         maxDocFreq =
             Math.max(
                 maxDocFreq,
-                docFreq == 0 || global == null ? docFreq : findDocFreq(context, synonym));
+                docFreq == 0 || context.globalStatistics == null
+                    ? docFreq
+                    : findDocFreq(context, synonym));
       }
-      return new TermWeight.Uniform(statistics, statistics.computeWeight(maxDocFreq, boost));
+      return statistics.computeWeight(maxDocFreq, 1);
     }
     double idfSum = 0;
     for (GroupTerm part : term.listTerms()) {
       idfSum += statistics.computeWeight(findDocFreq(context, part), 1);
     }
-    FieldSimilarity similarity = context.similarities.getSimilarity(field);
-    return new TermWeight.Uniform(
-        statistics.withSimilarity(similarity),
-        similarity.constant() ? boost : boost * (float) idfSum);
+    return (float) idfSum;
   }
 
   private long findDocFreq(PlanContext context, GroupTerm part) {

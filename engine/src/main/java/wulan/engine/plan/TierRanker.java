@@ -13,7 +13,8 @@ import wulan.engine.index.Postings;
  * postings are read.
  *
  * <p>A document can be in the tiers of several steps. Only the first is sure to give it its whole
- * score, and a later one gives at most that. So it is enough to leave out the documents that were
+ * score, and a later one gives at most that, since the query is {@linkplain
+ * ScoringMatcher#isMonotonic monotonic}. So it is enough to leave out the documents that were
  * competitive in an earlier step. Used by one thread.
  */
 public final class TierRanker {

@@ -43,6 +43,7 @@ public final class CombinedScoreQuery extends IdentityQuery {
   }
 
   /**
+   * @param readsScore whether the values depend on the score of the query
    * @param window tells for which values the function is high, or is null
    */
   record WeightedFunction(
@@ -50,6 +51,7 @@ public final class CombinedScoreQuery extends IdentityQuery {
       ScoreFunction request,
       Supplier<String> description,
       SegmentFunction values,
+      boolean readsScore,
       @Nullable ValueWindow window) {}
 
   private final Query query;

@@ -9,18 +9,39 @@ import org.apache.lucene.search.TwoPhaseIterator;
 import org.apache.lucene.search.Weight;
 import org.jspecify.annotations.Nullable;
 
-/** Tests documents of one segment against a query, in non-decreasing order of doc ID. */
+/** Tests documents of one segment against a query. It is fastest on ascending doc IDs. */
 public final class DocumentFilter {
-  private final DocIdSetIterator approximation;
-  private final @Nullable TwoPhaseIterator twoPhase;
-  private int lastDoc = -1;
+  private final Weight weight;
+  private final LeafReaderContext leaf;
+  private final long expectedTestCount;
+  private DocIdSetIterator approximation = DocIdSetIterator.empty();
+  private @Nullable TwoPhaseIterator twoPhase;
+  private int lastDoc = Integer.MAX_VALUE;
   private boolean lastMatched;
 
   /**
    * @param expectedTestCount an estimate, by which the query chooses an index or doc values
    */
-  public DocumentFilter(Weight weight, LeafReaderContext leaf, long expectedTestCount)
-      throws IOException {
+  public DocumentFilter(Weight weight, LeafReaderContext leaf, long expectedTestCount) {
+    this.weight = weight;
+    this.leaf = leaf;
+    this.expectedTestCount = expectedTestCount;
+  }
+
+  public boolean matchesDocument(int doc) throws IOException {
+    if (doc != lastDoc) {
+      if (doc < lastDoc) {
+        openIterator();
+      }
+      lastDoc = doc;
+      int current =
+          approximation.docID() < doc ? approximation.advance(doc) : approximation.docID();
+      lastMatched = current == doc && (twoPhase == null || twoPhase.matches());
+    }
+    return lastMatched;
+  }
+
+  private void openIterator() throws IOException {
     ScorerSupplier supplier = weight.scorerSupplier(leaf);
     Scorer scorer = supplier == null ? null : supplier.get(expectedTestCount);
     twoPhase = scorer == null ? null : scorer.twoPhaseIterator();
@@ -29,15 +50,5 @@ public final class DocumentFilter {
     } else {
       approximation = scorer == null ? DocIdSetIterator.empty() : scorer.iterator();
     }
-  }
-
-  public boolean matchesDocument(int doc) throws IOException {
-    if (doc != lastDoc) {
-      lastDoc = doc;
-      int current =
-          approximation.docID() < doc ? approximation.advance(doc) : approximation.docID();
-      lastMatched = current == doc && (twoPhase == null || twoPhase.matches());
-    }
-    return lastMatched;
   }
 }

@@ -67,13 +67,33 @@ public final class ScoreCombination {
             null, function.request().weight() * factor, function.request().formula(), null);
     return new ScoreCombination(
         List.of(
-            new WeightedFunction(null, request, function.description(), function.values(), null)),
+            new WeightedFunction(
+                null,
+                request,
+                function.description(),
+                function.values(),
+                function.readsScore(),
+                null)),
         options,
         true);
   }
 
   FunctionScore getOptions() {
     return options;
+  }
+
+  /**
+   * Returns whether a lower query score can neither raise a document's score nor make it negative.
+   * That holds under every {@code boost_mode} for a factor that is at least 0 and independent of
+   * the query score.
+   */
+  public boolean isMonotonic() {
+    for (WeightedFunction function : functions) {
+      if (function.readsScore() || function.request().weight() < 0) {
+        return false;
+      }
+    }
+    return options.maxBoost() >= 0;
   }
 
   /** A document without any function has 1. */
@@ -217,20 +237,18 @@ public final class ScoreCombination {
 
   /** The functions on one segment. They are fastest on ascending doc IDs. Used by one thread. */
   public final class SegmentFunctions {
-    private final LeafReaderContext leaf;
-    private final Weight[] filterWeights;
-    private final long expectedDocCount;
+
     private final DocumentFunction[] values = new DocumentFunction[functions.size()];
     private final DocumentFilter[] filters = new DocumentFilter[functions.size()];
-    private int lastDoc = Integer.MAX_VALUE;
 
     private SegmentFunctions(LeafReaderContext leaf, Weight[] filterWeights, long expectedDocCount)
         throws IOException {
-      this.leaf = leaf;
-      this.filterWeights = filterWeights;
-      this.expectedDocCount = expectedDocCount;
+
       for (int i = 0; i < values.length; i++) {
         values[i] = functions.get(i).values().bindTo(leaf.reader());
+        if (filterWeights[i] != null) {
+          filters[i] = new DocumentFilter(filterWeights[i], leaf, expectedDocCount);
+        }
       }
     }
 
@@ -243,10 +261,7 @@ public final class ScoreCombination {
 
     /** A score that is negative or NaN is a 400, and one that overflows is the highest float. */
     public float computeScore(int doc, float queryScore) throws IOException {
-      if (doc < lastDoc) {
-        openFilters();
-      }
-      lastDoc = doc;
+
       float score =
           values.length == 0
               ? queryScore
@@ -256,14 +271,6 @@ public final class ScoreCombination {
             "function score query returned an invalid score: " + score);
       }
       return Math.min(score, Float.MAX_VALUE);
-    }
-
-    private void openFilters() throws IOException {
-      for (int i = 0; i < filters.length; i++) {
-        if (filterWeights[i] != null) {
-          filters[i] = new DocumentFilter(filterWeights[i], leaf, expectedDocCount);
-        }
-      }
     }
 
     private double computeFactor(int doc, float queryScore) throws IOException {

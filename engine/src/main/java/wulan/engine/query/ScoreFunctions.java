@@ -65,14 +65,17 @@ final class ScoreFunctions {
           function.filter() == null
               ? Compilation.MATCH_ALL
               : compilation.compileQuery(function.filter());
+      DocumentScript script =
+          function.formula() instanceof ScoreFunction.ScriptValue(Script source)
+              ? new DocumentScript(source, ScriptContext.SCORE, compilation)
+              : null;
       SegmentFunction values =
           switch (function.formula()) {
             case ScoreFunction.Constant _ -> _ -> _ -> 1;
             case FieldValueFactor factor -> compileFactor(compilation, factor);
             case Decay decay -> compileDecay(compilation, decay);
             case RandomScore random -> compileRandom(compilation, random);
-            case ScoreFunction.ScriptValue(Script script) ->
-                bindScript(new DocumentScript(script, ScriptContext.SCORE, compilation));
+            case ScoreFunction.ScriptValue _ -> bindScript(requireNonNull(script));
           };
       functions.add(
           new CombinedScoreQuery.WeightedFunction(
@@ -80,6 +83,7 @@ final class ScoreFunctions {
               function,
               () -> describeFunction(function),
               values,
+              script != null && script.readsScore(),
               findWindow(compilation, function.formula())));
     }
     return new CombinedScoreQuery(query, new ScoreCombination(functions, request));
@@ -97,7 +101,12 @@ final class ScoreFunctions {
         new ScoreCombination(
             List.of(
                 new CombinedScoreQuery.WeightedFunction(
-                    null, function, () -> describeFunction(function), bindScript(script), null)),
+                    null,
+                    function,
+                    () -> describeFunction(function),
+                    bindScript(script),
+                    script.readsScore(),
+                    null)),
             new FunctionScore(
                 request.query(),
                 List.of(function),
@@ -240,7 +249,8 @@ final class ScoreFunctions {
             () -> new FieldExistsQuery(path)),
         new ScoreCombination(
             List.of(
-                new CombinedScoreQuery.WeightedFunction(null, weight, description, function, null)),
+                new CombinedScoreQuery.WeightedFunction(
+                    null, weight, description, function, false, null)),
             multiplyScores(request, weight)));
   }
 

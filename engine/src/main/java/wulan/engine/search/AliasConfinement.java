@@ -8,7 +8,7 @@ import org.apache.lucene.search.Query;
 import org.apache.lucene.util.FixedBitSet;
 import wulan.engine.column.SearchSegment;
 import wulan.engine.column.SearchShard;
-import wulan.engine.document.Similarities;
+import wulan.engine.document.IndexSchema;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.Workspace;
 import wulan.engine.plan.QueryPlan;
@@ -23,14 +23,14 @@ import wulan.runtime.memory.TaskMemory;
 final class AliasConfinement {
   private final QueryPlan filterPlan;
 
-  AliasConfinement(Query filter) throws IOException {
+  AliasConfinement(Query filter, IndexSchema schema) throws IOException {
     filterPlan =
         new QueryPlan(
             filter,
             false,
             null,
-            Similarities.DEFAULT,
-            snapshot -> new StatisticsSearcher(snapshot.getReader(), null, Similarities.DEFAULT));
+            schema,
+            snapshot -> new StatisticsSearcher(snapshot.getReader(), null, schema));
   }
 
   /** Returns {@code snapshot} with only the filter's matches and their nested documents live. */

@@ -4,7 +4,7 @@ import java.io.IOException;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
-import wulan.engine.document.Similarities;
+import wulan.engine.document.IndexSchema;
 import wulan.engine.plan.QueryPlan;
 import wulan.engine.store.ShardSnapshot;
 import wulan.engine.store.shared.SharedSnapshot;
@@ -18,13 +18,12 @@ import wulan.engineapi.search.ShardSearchRequest;
  */
 record CompiledSearch(
     ShardSearchRequest job,
-    Similarities similarities,
+    IndexSchema schema,
     HitRanker ranker,
     Query query,
     @Nullable Query postFilter) {
   QueryPlan createPlan(Query plannedQuery, boolean scored) throws IOException {
-    return new QueryPlan(
-        plannedQuery, scored, job.statistics(), similarities, this::createSearcher);
+    return new QueryPlan(plannedQuery, scored, job.statistics(), schema, this::createSearcher);
   }
 
   @Nullable QueryPlan createPostFilterPlan() throws IOException {
@@ -33,7 +32,7 @@ record CompiledSearch(
 
   IndexSearcher createSearcher(ShardSnapshot snapshot) {
     return snapshot instanceof SharedSnapshot shared
-        ? new SharedSearcher(shared, similarities)
-        : new StatisticsSearcher(snapshot, job.statistics(), similarities);
+        ? new SharedSearcher(shared, schema)
+        : new StatisticsSearcher(snapshot, job.statistics(), schema);
   }
 }

@@ -38,7 +38,7 @@ public final class HeapDocuments {
       rootDocs[slot] = index.getDocCount() - 1;
     }
     reader = new SegmentReader(index.createView(), null, index.getDocCount());
-    searcher = new StatisticsSearcher(reader, null, schema.getSimilarities());
+    searcher = new StatisticsSearcher(reader, null, schema);
   }
 
   public int getCount() {

@@ -14,7 +14,6 @@ import wulan.api.search.Hit;
 import wulan.api.search.SearchBody;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.IndexSchemas;
-import wulan.engine.document.Similarities;
 import wulan.engine.index.DocLookup;
 import wulan.engine.index.Prefetcher;
 import wulan.engine.query.QueryCompiler;
@@ -31,7 +30,7 @@ final class IndexFetch {
   }
 
   private final ShardSearchRequest job;
-  private final Similarities similarities;
+  private final IndexSchema schema;
   private final HitFetcher fetcher;
   private final ClauseFetcher clauses;
 
@@ -41,12 +40,11 @@ final class IndexFetch {
   /** Fetches the search's own hits. {@code shard} is any of the index's shards. */
   IndexFetch(ShardSearchRequest job, Shard shard, IndexSchemas schemas) {
     SearchBody body = job.body();
-    IndexSchema schema = schemas.getSchema(shard.index());
+    schema = schemas.getSchema(shard.index());
     QueryCompiler compiler =
         new QueryCompiler(shard.index(), schema, job.nowMillis())
             .setKnnScope(KnnExecutor.createScope(shard));
     this.job = job;
-    similarities = compiler.getSchema().getSimilarities();
     this.fetcher =
         new HitFetcher(new HitRanker(body.hits(), compiler), body.query(), compiler, null);
     this.explainer =
@@ -80,7 +78,7 @@ final class IndexFetch {
     SearchBody body = job.body();
     FetchOptions options = ranker.getRequest().fetch();
     this.job = job;
-    similarities = compiler.getSchema().getSimilarities();
+    schema = compiler.getSchema();
     this.fetcher = new HitFetcher(ranker, body.query(), compiler, nestedPath);
     this.explainer = options.explain() ? explainer : null;
     this.clauses =
@@ -131,7 +129,7 @@ final class IndexFetch {
     if (clauses.isEmpty() && explainer == null) {
       return fetcher.fetchHit(snapshot, hit);
     }
-    IndexSearcher searcher = new StatisticsSearcher(snapshot, job.statistics(), similarities);
+    IndexSearcher searcher = new StatisticsSearcher(snapshot, job.statistics(), schema);
     ObjectNode extras = Json.createObject();
     clauses.addExtras(snapshot, searcher, hit, extras);
     if (explainer != null) {

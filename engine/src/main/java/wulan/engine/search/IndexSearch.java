@@ -75,8 +75,7 @@ final class IndexSearch {
     this.ranker = new HitRanker(body.hits(), compiler);
     this.aliasFilter = queries.aliasFilter();
     this.query = restrictToSearchable(queries.query());
-    this.search =
-        new CompiledSearch(job, schema.getSimilarities(), ranker, query, queries.postFilter());
+    this.search = new CompiledSearch(job, schema, ranker, query, queries.postFilter());
     this.rescorer =
         body.rescore() == null
             ? null
@@ -228,8 +227,7 @@ final class IndexSearch {
   }
 
   StatisticsSearcher createSearcher(Shard shard) {
-    return new StatisticsSearcher(
-        LuceneNodeSearcher.getSnapshot(shard), job.statistics(), schema.getSimilarities());
+    return new StatisticsSearcher(LuceneNodeSearcher.getSnapshot(shard), job.statistics(), schema);
   }
 
   /** Excludes nested documents and those that the alias hides. */

@@ -7,7 +7,7 @@ import wulan.api.query.Query;
 import wulan.api.suggest.Suggester;
 import wulan.api.suggest.Suggestion;
 import wulan.engine.column.SearchShard;
-import wulan.engine.document.Similarities;
+import wulan.engine.document.IndexSchema;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.Workspace;
 import wulan.engine.plan.QueryPlan;
@@ -30,14 +30,14 @@ record IndexSuggester(QueryCompiler compiler) {
   }
 
   private boolean hasMatch(ShardSnapshot snapshot, Query query) throws IOException {
-    Similarities similarities = compiler.getSchema().getSimilarities();
+    IndexSchema schema = compiler.getSchema();
     QueryPlan plan =
         new QueryPlan(
             compiler.copyCompiler().compileQuery(query),
             false,
             null,
-            similarities,
-            searched -> new StatisticsSearcher(searched.getReader(), null, similarities));
+            schema,
+            searched -> new StatisticsSearcher(searched.getReader(), null, schema));
     SearchShard shard = SearchShard.getShard(snapshot);
     plan.bindShard(shard);
     DocSet matches = Workspace.getCurrent().acquireSet();

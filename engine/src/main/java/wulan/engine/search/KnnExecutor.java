@@ -11,7 +11,7 @@ import wulan.api.search.Hits;
 import wulan.api.search.SearchBody;
 import wulan.engine.column.SearchGroup;
 import wulan.engine.column.SearchShard;
-import wulan.engine.document.Similarities;
+import wulan.engine.document.IndexSchema;
 import wulan.engine.plan.QueryPlan;
 import wulan.engine.query.KnnQuery;
 import wulan.engine.query.KnnScope;
@@ -45,10 +45,11 @@ final class KnnExecutor {
   }
 
   /** Returns a query with the documents and scores of the neighbors in {@code snapshot}. */
-  static Query searchShard(KnnQuery query, ShardSnapshot snapshot) throws IOException {
+  static Query searchShard(KnnQuery query, ShardSnapshot snapshot, IndexSchema schema)
+      throws IOException {
     SearchGroup group = new SearchGroup(List.of(SearchShard.getShard(snapshot)));
     NeighborSearch search = new NeighborSearch(query.getRequest(), group);
-    List<Neighbor> neighbors = findNeighbors(search, query, group);
+    List<Neighbor> neighbors = findNeighbors(search, query, group, schema);
     TaskMemory.reserveBytes((long) (Integer.BYTES + Float.BYTES) * neighbors.size());
     return new NeighborsQuery(query.getRequest().field(), neighbors);
   }
@@ -73,7 +74,7 @@ final class KnnExecutor {
     NeighborRequest request = query.getRequest();
     NeighborSearch search = new NeighborSearch(request.withLimit(body.hits().getLimit()), group);
     List<Hit> hits = new ArrayList<>();
-    for (Neighbor neighbor : findNeighbors(search, query, group)) {
+    for (Neighbor neighbor : findNeighbors(search, query, group, queries.compiler().getSchema())) {
       int ordinal = shards.get(neighbor.shardIndex()).ordinal();
       hits.add(
           new Hit(
@@ -105,14 +106,15 @@ final class KnnExecutor {
   }
 
   private static List<Neighbor> findNeighbors(
-      NeighborSearch search, KnnQuery query, SearchGroup group) throws IOException {
+      NeighborSearch search, KnnQuery query, SearchGroup group, IndexSchema schema)
+      throws IOException {
     QueryPlan plan =
         new QueryPlan(
             query.getFilter(),
             false,
             null,
-            Similarities.DEFAULT,
-            searched -> new StatisticsSearcher(searched, null, Similarities.DEFAULT));
+            schema,
+            searched -> new StatisticsSearcher(searched, null, schema));
     plan.bindGroup(group);
     List<Neighbor> neighbors = search.findNeighbors(plan::findMatches);
     plan.releaseSets();

@@ -17,6 +17,7 @@ import wulan.api.aggregation.DeferredHit;
 import wulan.api.search.Hit;
 import wulan.api.search.SearchBody;
 import wulan.api.suggest.Suggestion;
+import wulan.engine.document.IndexSchema;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.index.Cancellation;
 import wulan.engine.index.ShardRequiredException;
@@ -467,10 +468,12 @@ public final class LuceneNodeSearcher implements NodeSearcher {
         confinedShards.addAll(indexShards);
         continue;
       }
+      IndexSchema schema = schemas.getSchema(first.index());
       AliasConfinement confinement =
           new AliasConfinement(
-              new QueryCompiler(first.index(), schemas.getSchema(first.index()), job.nowMillis())
-                  .compileQuery(first.filter()));
+              new QueryCompiler(first.index(), schema, job.nowMillis())
+                  .compileQuery(first.filter()),
+              schema);
       for (Shard shard : indexShards) {
         ShardReader reader =
             isRead.test(shard)

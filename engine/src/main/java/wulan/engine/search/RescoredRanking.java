@@ -130,7 +130,7 @@ final class RescoredRanking {
     CompiledSearch outsideSearch =
         new CompiledSearch(
             search.job().withBody(outsideBody),
-            search.similarities(),
+            search.schema(),
             search.ranker(),
             weighted.equals(body.query()) ? search.query() : compiler.apply(weighted),
             search.postFilter());

@@ -10,7 +10,7 @@ import org.apache.lucene.search.CollectionStatistics;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermStatistics;
-import wulan.engine.document.Similarities;
+import wulan.engine.document.IndexSchema;
 import wulan.engine.index.SegmentReader;
 import wulan.engine.index.ShardRequiredException;
 import wulan.engine.store.shared.SharedSnapshot;
@@ -39,8 +39,8 @@ final class SharedSearcher extends StatisticsSearcher {
         }
       };
 
-  SharedSearcher(SharedSnapshot snapshot, Similarities similarities) {
-    super(snapshot.getReader(), null, similarities);
+  SharedSearcher(SharedSnapshot snapshot, IndexSchema schema) {
+    super(snapshot.getReader(), null, schema);
   }
 
   @Override

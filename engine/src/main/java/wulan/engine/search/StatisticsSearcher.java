@@ -18,7 +18,7 @@ import org.apache.lucene.search.Weight;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.column.ColumnQuery;
-import wulan.engine.document.Similarities;
+import wulan.engine.document.IndexSchema;
 import wulan.engine.plan.ColumnWeight;
 import wulan.engine.query.BlendedTerm;
 import wulan.engine.query.KnnQuery;
@@ -33,23 +33,23 @@ import wulan.runtime.WulanException;
 sealed class StatisticsSearcher extends IndexSearcher
     implements ColumnQuery.Evaluator, BlendedTerm.StatisticsSource, KnnQuery.Evaluator
     permits SharedSearcher {
+  private final IndexSchema schema;
   private final @Nullable ScoreStatistics globalStatistics;
   private @Nullable ScoreStatistics recordedStatistics;
   private @Nullable ShardSnapshot snapshot;
 
   /** Creates a searcher that also evaluates {@code knn} queries. */
   StatisticsSearcher(
-      ShardSnapshot snapshot,
-      @Nullable ScoreStatistics globalStatistics,
-      Similarities similarities) {
-    this(snapshot.getReader(), globalStatistics, similarities);
+      ShardSnapshot snapshot, @Nullable ScoreStatistics globalStatistics, IndexSchema schema) {
+    this(snapshot.getReader(), globalStatistics, schema);
     this.snapshot = snapshot;
   }
 
   StatisticsSearcher(
-      IndexReader reader, @Nullable ScoreStatistics globalStatistics, Similarities similarities) {
+      IndexReader reader, @Nullable ScoreStatistics globalStatistics, IndexSchema schema) {
     super(reader);
-    setSimilarity(similarities);
+    this.schema = schema;
+    setSimilarity(schema.getSimilarities());
     this.globalStatistics = globalStatistics;
     setQueryCache(null);
   }
@@ -87,7 +87,7 @@ sealed class StatisticsSearcher extends IndexSearcher
     if (snapshot == null) {
       throw WulanException.createIllegalArgument("[knn] is not supported in this context");
     }
-    return KnnExecutor.searchShard(query, snapshot);
+    return KnnExecutor.searchShard(query, snapshot, schema);
   }
 
   @Override

@@ -14,6 +14,9 @@ final class CodeQuery {
   /** Exceeds the rounding errors of a similarity, relative to the squared lengths. */
   private static final float ROUNDING_MARGIN = 1e-6f;
 
+  /** Exceeds them in the worst case, that of a sum of 2^14 floats. */
+  private static final double MAX_ROUNDING_ERROR = 0x1p-8;
+
   private final Space space;
   private final int codeWords;
   private final float[] residual;
@@ -27,6 +30,10 @@ final class CodeQuery {
 
   private float errorFactor;
   private float similarityConstant;
+
+  // For proven bounds.
+  private double residualLength;
+  private double squaredLengthSum;
 
   /** {@code maxCount} is the most codes of one call. */
   CodeQuery(VectorFormat format, int maxCount) {
@@ -55,6 +62,11 @@ final class CodeQuery {
       max = value > max ? value : max;
     }
     float step = Math.max((max - min) / MAX_LEVEL, Float.MIN_NORMAL);
+    if (min < 0 && max > 0) {
+      // With a level at 0, the components that no vector uses have no rounding error. They all have
+      // one sign bit, so their errors would add up.
+      min = step * (float) Math.rint(min / step);
+    }
     long levelSum = quantizeResidual(min, 1 / step);
     productFactor = 2 * step;
     bitCountFactor = 2 * min;
@@ -71,7 +83,9 @@ final class CodeQuery {
           case COSINESIMIL -> 1 - squaredLength / 2;
           case INNERPRODUCT -> kernels.computeProduct(query, center);
         };
-    similarityConstant += ROUNDING_MARGIN * (kernels.computeProduct(query, query) + squaredLength);
+    squaredLengthSum = (double) kernels.computeProduct(query, query) + squaredLength;
+    residualLength = Math.sqrt(squaredLength);
+    similarityConstant += (float) (ROUNDING_MARGIN * squaredLengthSum);
   }
 
   /** Fills {@link #planes}, and returns the sum of the levels. */
@@ -83,7 +97,9 @@ final class CodeQuery {
       long levels = 0;
       for (int i = 0; i < 16; i++) {
         // The addition leaves the nearest integer in the low bits of the mantissa.
-        float level = (residual[start + i] - min) * levelsPerUnit + 0x1p23f;
+        float exactLevel = (residual[start + i] - min) * levelsPerUnit;
+        float level =
+            (exactLevel < 0 ? 0 : exactLevel > MAX_LEVEL ? MAX_LEVEL : exactLevel) + 0x1p23f;
         levels |= (long) (Float.floatToRawIntBits(level) & MAX_LEVEL) << (4 * i);
       }
       for (int plane = 0; plane < 4; plane++) {
@@ -107,6 +123,32 @@ final class CodeQuery {
           Float.intBitsToFloat((int) scaleAndOffset) * signProduct
               + (Float.intBitsToFloat((int) (scaleAndOffset >>> Integer.SIZE)) + similarityConstant)
               + Float.intBitsToFloat((int) (bitCountAndError >>> Integer.SIZE)) * errorFactor;
+    }
+  }
+
+  /**
+   * Sets {@code bounds[i]} to a similarity that the vector of code {@code i} cannot exceed.
+   *
+   * <p>For a residual {@code r} with the signs {@code s}, and the query's residual {@code q}, the
+   * product is {@code scale * s.q + (r - scale * s).q}. The quantization changes {@code s.q} by at
+   * most half a step for each component. The length of {@code r - scale * s} is below the code's
+   * error times the root of the component count, which bounds the second term by the Cauchy-Schwarz
+   * inequality. The length of {@code r} is at most {@code scale} times that root.
+   */
+  void computeProvenBounds(long[] codes, int count, float[] bounds) {
+    computeBounds(codes, count, bounds);
+    double maxQuantizationError = productFactor / 4.0 * residual.length;
+    double maxDeviation = Math.sqrt(residual.length) * residualLength;
+    for (int i = 0; i < count; i++) {
+      double scale = Float.intBitsToFloat((int) codes[(i + 1) * codeWords - 2]);
+      double error = Float.intBitsToFloat((int) (codes[(i + 1) * codeWords - 1] >>> Integer.SIZE));
+      double bound =
+          bounds[i]
+              - error * errorFactor
+              + scale * maxQuantizationError
+              + (error + Math.sqrt(MAX_ROUNDING_ERROR) * scale) * maxDeviation
+              + MAX_ROUNDING_ERROR * (squaredLengthSum + scale * scale * residual.length);
+      bounds[i] = Double.isFinite(bound) ? (float) bound : Float.POSITIVE_INFINITY;
     }
   }
 

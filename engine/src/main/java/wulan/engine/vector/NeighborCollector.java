@@ -31,9 +31,6 @@ final class NeighborCollector {
    */
   private static final float DEVIATION_COUNT = 2.1f;
 
-  /** A search without a limit promises every document that reaches its lowest score. */
-  private static final float UNLIMITED_DEVIATION_COUNT = 6;
-
   /** Candidates are scored once there are this many, so that the threshold rises early. */
   private static final int MAX_PENDING_COUNT = 1024;
 
@@ -95,17 +92,17 @@ final class NeighborCollector {
     CodeQuery codeQuery = codeQueries[segmentIndex];
     if (codeQuery == null) {
       codeQuery = new CodeQuery(request.format(), BATCH_SIZE);
-      codeQuery.bindQuery(
-          rotatedQuery,
-          center,
-          request.limit() == NeighborRequest.UNLIMITED
-              ? UNLIMITED_DEVIATION_COUNT
-              : DEVIATION_COUNT);
+      codeQuery.bindQuery(rotatedQuery, center, DEVIATION_COUNT);
       codeQueries[segmentIndex] = codeQuery;
     }
     cancellation.countSteps(count);
     column.gatherCodes(rows, count, codes);
-    codeQuery.computeBounds(codes, count, bounds);
+    if (request.limit() == NeighborRequest.UNLIMITED) {
+      // Such a search promises every document that reaches its lowest score.
+      codeQuery.computeProvenBounds(codes, count, bounds);
+    } else {
+      codeQuery.computeBounds(codes, count, bounds);
+    }
     for (int i = 0; i < count; i++) {
       if (bounds[i] >= minSimilarity) {
         int index = pendingCandidates.size();

@@ -1,6 +1,7 @@
 package wulan.engine.vector;
 
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.column.SearchGroup;
@@ -19,14 +20,14 @@ public final class NeighborSearch {
     void findMatches(int segmentIndex, DocSet docs) throws IOException;
   }
 
-  /** A group whose vectors have at most this many components in all is searched exactly. */
+  /** A shard whose live vectors have at most this many components in all is searched exactly. */
   private static final long MAX_EXACT_COMPONENT_COUNT = 1 << 20;
 
   private final NeighborRequest request;
   private final SearchGroup group;
   private final @Nullable VectorColumn[] columns;
   private final int[] matchCountsByShard;
-  private long rowCount;
+
   private boolean hasPostings;
 
   public NeighborSearch(NeighborRequest request, SearchGroup group) {
@@ -38,7 +39,7 @@ public final class NeighborSearch {
     for (int i = 0; i < segments.length; i++) {
       VectorColumn column = segments[i].getIndex().findVectors(request.field());
       columns[i] = column;
-      rowCount += column == null ? 0 : column.getRowCount();
+
       hasPostings |= column != null && column.findPostings() != null;
     }
   }
@@ -53,9 +54,52 @@ public final class NeighborSearch {
     return matchCountsByShard[shardIndex];
   }
 
+  private BitSet findExactShards() {
+    long maxVectorCount = MAX_EXACT_COMPONENT_COUNT / request.format().dimension();
+    BitSet exactShards = new BitSet();
+    for (int shardIndex = 0; shardIndex < group.getShardCount(); shardIndex++) {
+      exactShards.set(shardIndex, hasFewVectors(shardIndex, maxVectorCount));
+    }
+    return exactShards;
+  }
+
+  /** Counts the shard's live vectors only if its row and deletion counts leave the result open. */
+  private boolean hasFewVectors(int shardIndex, long maxVectorCount) {
+    int firstIndex = group.getFirstSegmentIndex(shardIndex);
+    int endIndex = group.getFirstSegmentIndex(shardIndex + 1);
+    long rowCount = 0;
+    long minLiveCount = 0;
+    for (int i = firstIndex; i < endIndex; i++) {
+      VectorColumn column = columns[i];
+      if (column != null) {
+        rowCount += column.getRowCount();
+        minLiveCount +=
+            Math.max(
+                0,
+                column.getRowCount() - group.getSegments()[i].getLeaf().reader().numDeletedDocs());
+      }
+    }
+    if (rowCount <= maxVectorCount || minLiveCount > maxVectorCount) {
+      return rowCount <= maxVectorCount;
+    }
+    long liveCount = 0;
+    DocSet docs = Workspace.getCurrent().acquireSet();
+    for (int i = firstIndex; i < endIndex; i++) {
+      VectorColumn column = columns[i];
+      if (column != null) {
+        group.getSegments()[i].findLiveDocs(docs);
+        column.retainPresent(docs);
+        liveCount += docs.countDocs();
+      }
+    }
+    Workspace.getCurrent().returnSet(docs);
+    return liveCount <= maxVectorCount;
+  }
+
   private List<Neighbor> scanSegments(Filter filter) throws IOException {
-    boolean isExact = rowCount * request.format().dimension() <= MAX_EXACT_COMPONENT_COUNT;
-    boolean probesClusters = request.usesClusters() && hasPostings && !isExact;
+    BitSet exactShards = findExactShards();
+    boolean probesClusters =
+        request.usesClusters() && hasPostings && exactShards.cardinality() < group.getShardCount();
     int retainedCount =
         probesClusters ? ClusterProbe.countRetainedDocuments(request) : request.limit();
     NeighborCollector collector =
@@ -74,7 +118,10 @@ public final class NeighborSearch {
       int matchCount = matches.countDocs();
       matchCountsByShard[group.getShardIndex(segmentIndex)] += matchCount;
       int maxDoc = group.getSegments()[segmentIndex].getMaxDoc();
-      if (probe != null && probe.tryAddSegment(segmentIndex, column, maxDoc, matches, matchCount)) {
+      boolean isExact = exactShards.get(group.getShardIndex(segmentIndex));
+      if (probe != null
+          && !isExact
+          && probe.tryAddSegment(segmentIndex, column, maxDoc, matches, matchCount)) {
         continue;
       }
       DocCursor cursor = batch.cursor.resetCursor(matches);

@@ -208,7 +208,7 @@ public final class AggregationParser {
         script);
   }
 
-  /** Parses {@code order}, and appends the key order that breaks ties. */
+  /** Parses {@code order}. The result has one key order, at its end, which breaks all ties. */
   static List<BucketOrder> parseOrder(
       JsonOptions options, BucketOrder defaultOrder, List<Aggregation> children) {
     List<BucketOrder> order = new ArrayList<>();
@@ -229,11 +229,10 @@ public final class AggregationParser {
     if (order.isEmpty()) {
       order.add(defaultOrder);
     }
-    if (!order.getLast().path().equals(BucketOrder.KEY)) {
-      order.add(BucketOrder.KEY_ASCENDING);
-    }
+    order.add(BucketOrder.KEY_ASCENDING);
     BucketComparators.createComparator(order, children);
-    return order;
+    int keyIndex = order.stream().map(BucketOrder::path).toList().indexOf(BucketOrder.KEY);
+    return List.copyOf(order.subList(0, keyIndex + 1));
   }
 
   private static AggregationType parseRange(

@@ -106,6 +106,8 @@ public final class AggregationWriter {
       generator.writeNumberField(
           "doc_count_error_upper_bound", isUnbounded ? -1 : terms.countError());
       generator.writeNumberField("sum_other_doc_count", terms.otherDocCount());
+    } else if (terms.countError() > 0) {
+      generator.writeNumberField("doc_count_error_upper_bound", terms.countError());
     }
     startBuckets(false);
     for (Bucket bucket : terms.buckets()) {

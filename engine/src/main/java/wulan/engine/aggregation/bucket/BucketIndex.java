@@ -49,11 +49,12 @@ final class BucketIndex {
         };
   }
 
-  /** Returns null if the buckets are too many or too uneven. */
+  /** Returns null if the buckets are too many, too uneven or interleaved. */
   static @Nullable BucketIndex createIndex(Rounding rounding, long min, long max) {
     if (min < -MAX_MAGNITUDE
         || max > MAX_MAGNITUDE
-        || estimateBucketCount(rounding, min, max) > MAX_SLOT_COUNT / 4.0) {
+        || estimateBucketCount(rounding, min, max) > MAX_SLOT_COUNT / 4.0
+        || !rounding.isMonotonic((double) min, (double) max)) {
       return null;
     }
     double[] keys = {rounding.getKey((double) min)};

@@ -49,8 +49,8 @@ final class CompositeValues {
     valueCount = reader.readValues(batch);
     values = reader.getValues();
     end = 0;
-    for (int i = 0; roundedKeys != null && i < valueCount; i++) {
-      values[i] = Double.doubleToRawLongBits(roundedKeys.computeKey(reader.toDouble(values[i])));
+    if (roundedKeys != null) {
+      roundedKeys.replaceByKeys(reader, valueCount);
     }
   }
 
@@ -128,6 +128,9 @@ final class CompositeValues {
     Rounding rounding = source.rounding();
     if (rounding != null && isUpper) {
       bound = rounding.getNextKey(bound);
+      if (!rounding.isMonotonic(bound, rounding.getNextKey(bound))) {
+        return Long.MAX_VALUE;
+      }
     }
     // The margin exceeds the rounding errors of keys, and those of large longs as doubles.
     double scale = rounding instanceof Rounding.Numeric numeric ? numeric.offset() : 0;

@@ -40,7 +40,10 @@ public final class FiltersCollector extends FixedBucketsCollector {
     context.reserveBytes(requests.size() * 8192L);
     queries =
         requests.stream().map(query -> context.compiler.compileQuery(query, nestedPath)).toList();
-    setFilters = queries.stream().map(SegmentFilter::new).toList();
+    setFilters =
+        queries.stream()
+            .map(query -> new SegmentFilter(query, context.compiler.getSchema()))
+            .toList();
     weights = new Weight[queries.size()];
     filters = new DocumentFilter[queries.size()];
   }

@@ -23,7 +23,7 @@ public final class GlobalCollector implements BucketCollector {
   public GlobalCollector(AggregationContext context, CollectorGroup children) {
     this.context = context;
     this.children = children;
-    filter = new SegmentFilter(context.globalQuery.get());
+    filter = new SegmentFilter(context.globalQuery.get(), context.compiler.getSchema());
   }
 
   @Override

@@ -99,6 +99,9 @@ public final class HistogramCollector implements BucketCollector {
       }
       return;
     }
+    if (buckets == null) {
+      keys.replaceByKeys(reader, valueCount);
+    }
     int[] entries = reader.getEntries();
     double previousKey = Double.NaN;
     for (int i = 0; i < valueCount; i++) {
@@ -106,7 +109,7 @@ public final class HistogramCollector implements BucketCollector {
       double key =
           buckets != null
               ? buckets.getKey(buckets.findBucket(values[i]))
-              : keys.computeKey(reader.toDouble(values[i]));
+              : Double.longBitsToDouble(values[i]);
       boolean isRepeated = i > 0 && entries[i - 1] == entry && key == previousKey;
       if (!isRepeated && key >= minKey && key <= maxKey) {
         children.addEntry(

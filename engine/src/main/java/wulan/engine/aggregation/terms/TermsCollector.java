@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.Aggregation;
 import wulan.api.aggregation.AggregationResult;
@@ -131,9 +132,15 @@ public final class TermsCollector implements BucketCollector {
       collectDocuments(batch);
       return;
     }
-    for (int entry = 0; entry < batch.size; entry++) {
-      slice.addDocument(context, batch.docs[entry], batch.buckets[entry], batch.scores[entry]);
-      if (slice.size == PARTITION_SLICE_SIZE || entry == batch.size - 1) {
+    FixedBitSet rootDocs = requireNonNull(currentSegment).getSearchSegment().findRootDocs();
+    for (int entry = 0, rootDoc = -1; entry < batch.size; entry++) {
+      int doc = batch.docs[entry];
+      if (doc > rootDoc) {
+        rootDoc = rootDocs == null ? doc : rootDocs.nextSetBit(doc);
+      }
+      slice.addDocument(context, doc, batch.buckets[entry], batch.scores[entry]);
+      if (entry == batch.size - 1
+          || (slice.size >= PARTITION_SLICE_SIZE && batch.docs[entry + 1] > rootDoc)) {
         collectDocuments(slice);
         slice.size = 0;
       }
@@ -166,7 +173,7 @@ public final class TermsCollector implements BucketCollector {
         int ordinal = table.addDocuments(batch.buckets[entry], values[i], 1);
         deferredChildren.addEntry(batch, entry, ordinal);
         if (orderStats != null) {
-          orderBatch.addDocument(context, batch.docs[entry], ordinal, 0);
+          orderBatch.addDocument(context, batch.docs[entry], ordinal, batch.scores[entry]);
         }
       }
     }
