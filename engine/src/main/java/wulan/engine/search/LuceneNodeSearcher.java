@@ -1,5 +1,7 @@
 package wulan.engine.search;
 
+import wulan.engine.store.file.BlockCacheExceededException;
+import wulan.engine.store.file.SectionReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -242,7 +244,7 @@ public final class LuceneNodeSearcher implements NodeSearcher {
           try (MemoryBudget.Reservation memory =
               MemoryBudgets.getCurrent().aggregations.createReservation()) {
             for (List<Shard> indexShards : groups) {
-              results.add(TaskMemory.runTask(() -> searchIndex(preparation, indexShards)));
+              results.add(searchWithinBlockCache(preparation, indexShards));
               if (!job.body().suggesters().isEmpty()) {
                 results.add(
                     results
@@ -257,6 +259,28 @@ public final class LuceneNodeSearcher implements NodeSearcher {
             return PartialResult.mergeResults(job.body(), results);
           }
         });
+  }
+
+  /** Searches {@code shards} of one index together, or else each one after releasing the last. */
+  private PartialResult searchWithinBlockCache(Preparation preparation, List<Shard> shards)
+      throws IOException {
+    SectionReader.getCurrent().restartLargeTask();
+    try {
+      return TaskMemory.runTask(() -> searchIndex(preparation, shards));
+    } catch (BlockCacheExceededException rejection) {
+      if (shards.size() == 1) {
+        throw rejection;
+      }
+    }
+    List<PartialResult> results = new ArrayList<>(shards.size());
+    try (MemoryBudget.Reservation memory =
+        MemoryBudgets.getCurrent().aggregations.createReservation()) {
+      for (Shard shard : shards) {
+        results.add(searchWithinBlockCache(preparation, List.of(shard)));
+        memory.reserveBytes(results.getLast().estimateBytes());
+      }
+      return PartialResult.mergeResults(preparation.request.body(), results);
+    }
   }
 
   private PartialResult searchIndex(Preparation preparation, List<Shard> shards)
@@ -501,12 +525,19 @@ public final class LuceneNodeSearcher implements NodeSearcher {
   /**
    * Runs {@code task} until {@code checkDeadline} throws. Turns the exceptions with which Lucene
    * refuses a query into 400s. Lucene can throw any exception on corrupt files, so the checksums of
-   * {@code shards} are verified too.
+   * {@code shards} are verified too. The caller must hold no memory of a section.
    */
   private <T> T runTask(List<Shard> shards, Runnable checkDeadline, BlockingExecutor.Task<T> task)
       throws IOException {
+    SectionReader reader = SectionReader.getCurrent();
+    reader.restartLargeTask();
     try {
-      return Cancellation.runCancellable(checkDeadline, () -> TaskMemory.runTask(task::runTask));
+      return Cancellation.runCancellable(
+          () -> {
+            checkDeadline.run();
+            reader.checkLoadedBytes();
+          },
+          () -> TaskMemory.runTask(task::runTask));
     } catch (WulanException | CorruptRecordException exception) {
       throw exception;
     } catch (IOException | RuntimeException exception) {

@@ -57,7 +57,7 @@ final class StoredVectors implements VectorColumn {
   @Override
   public MemorySegment loadRow(int row) {
     long offset = parts.rowsOffset() + (long) row * rowBytes;
-    return section.loadRange(offset, rowBytes).asSlice(offset, rowBytes);
+    return section.readSlice(offset, rowBytes);
   }
 
   @Override

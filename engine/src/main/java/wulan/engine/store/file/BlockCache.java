@@ -13,9 +13,13 @@ import java.util.concurrent.atomic.LongAdder;
  *
  * <p>An eviction detaches a section from its {@link SectionImage}, which is freed as soon as no
  * running task has a reference to it. No load waits for that, so the memory exceeds the capacity by
- * what running tasks hold.
+ * what running tasks hold. Scans of vectors therefore read past a full cache, and searches keep the
+ * excess within {@link #exceedsTolerance}.
  */
 public final class BlockCache {
+  /** Evicted memory can reach half of the capacity, and at least this. */
+  private static final long MIN_TOLERATED_BYTES = 64 << 20;
+
   private final long capacityBytes;
   private final AtomicLong heldBytes = new AtomicLong();
 
@@ -67,6 +71,20 @@ public final class BlockCache {
    */
   boolean hasCapacity(long byteCount, boolean isOptional) {
     return heldBytes.get() + byteCount <= (isOptional ? capacityBytes / 2 : getTargetBytes());
+  }
+
+  /**
+   * Returns whether a task that has loaded {@code taskBytes} should read past the cache where it
+   * can, because it would evict blocks that it or other tasks then keep.
+   */
+  boolean shouldBypass(long taskBytes) {
+    return heldBytes.get() > getTargetBytes()
+        && (taskBytes > capacityBytes / 64 || detachedBytes.get() > capacityBytes / 8);
+  }
+
+  /** Returns whether running tasks keep so much evicted memory that large searches must end. */
+  boolean exceedsTolerance() {
+    return heldBytes.get() - capacityBytes > Math.max(MIN_TOLERATED_BYTES, capacityBytes / 2);
   }
 
   void recordLoad(long byteCount) {

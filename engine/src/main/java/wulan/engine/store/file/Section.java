@@ -83,6 +83,38 @@ public final class Section {
         : loadBlocks(offset, byteCount);
   }
 
+  /**
+   * Returns only the range, for a caller that can read more such ranges than the cache holds. It is
+   * a slice of {@link #loadRange}, or a copy on the heap that has left nothing in the cache.
+   */
+  public MemorySegment readSlice(long offset, int byteCount) {
+    if (findMemory() != null) {
+      return loadRange(offset, byteCount).asSlice(offset, byteCount);
+    }
+    SectionReader holder = SectionReader.getCurrent();
+    if (!cache.shouldBypass(holder.getLoadedBytes())
+        || hasBlocks(holder.findImage(this), offset, byteCount)) {
+      return loadRange(offset, byteCount).asSlice(offset, byteCount);
+    }
+    Objects.checkFromIndexSize(offset, byteCount, length);
+    byte[] copy = new byte[byteCount];
+    try {
+      for (int copiedCount = 0; copiedCount < byteCount; ) {
+        long position = offset + copiedCount;
+        int start = (int) (position % BLOCK_BYTES);
+        int count = Math.min(byteCount - copiedCount, BLOCK_BYTES - start);
+        holder
+            .getBlockBuffer()
+            .readBlock(this, (int) (position >>> BLOCK_SHIFT))
+            .get(start, copy, copiedCount, count);
+        copiedCount += count;
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception.getMessage(), exception);
+    }
+    return MemorySegment.ofArray(copy);
+  }
+
   /** Returns the section as {@link #loadRange} does if it is preloaded, and otherwise null. */
   public @Nullable MemorySegment findMemory() {
     SectionImage current = image;
@@ -128,6 +160,24 @@ public final class Section {
         reader.readBlock(blockIndex, buffer.slice(0, getBlockLength(blockIndex)));
       }
     }
+  }
+
+  /** Reads a verified block to the start of {@code buffer}. */
+  void readUncachedBlock(int blockIndex, ByteBuffer buffer) throws IOException {
+    checkOpen();
+    reader.readBlock(blockIndex, buffer.slice(0, getBlockLength(blockIndex)));
+    cache.recordLoad(getBlockLength(blockIndex));
+  }
+
+  private static boolean hasBlocks(@Nullable SectionImage held, long offset, int byteCount) {
+    for (int blockIndex = (int) (offset >>> BLOCK_SHIFT);
+        blockIndex < countBlocks(offset + byteCount);
+        blockIndex++) {
+      if (held == null || !held.hasBlock(blockIndex)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   boolean isOptional() {
@@ -199,6 +249,7 @@ public final class Section {
       if (!target.hasBlock(blockIndex)) {
         cache.evictIfFull();
         target.loadBlock(blockIndex, getBlockLength(blockIndex), reader);
+        SectionReader.getCurrent().recordLoad(cache, getBlockLength(blockIndex));
         hasLoaded = true;
       }
     }

@@ -1,5 +1,6 @@
 package wulan.engine.store.file;
 
+import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,9 @@ import wulan.runtime.Unit;
  * during that section's eviction throws an {@link IllegalStateException}.
  */
 public final class SectionReader {
+  /** A task that has loaded less is never stopped, so that merges fail no ordinary search. */
+  private static final long LARGE_TASK_BYTES = 16 << 20;
+
   private static final Set<SectionReader> READERS = ConcurrentHashMap.newKeySet();
   private static final ThreadLocal<SectionReader> CURRENT =
       ThreadLocal.withInitial(SectionReader::registerThread);
@@ -35,6 +39,13 @@ public final class SectionReader {
 
   /** Guarded by {@code this}. */
   private boolean running;
+
+  // What the current task has loaded, and where. Own thread only.
+  private long loadedBytes;
+  private @Nullable BlockCache cache;
+  private @Nullable BlockCacheExceededException rejection;
+
+  private @Nullable BlockBuffer blockBuffer;
 
   private SectionReader() {}
 
@@ -71,8 +82,48 @@ public final class SectionReader {
     }
   }
 
-  static SectionReader getCurrent() {
+  public static SectionReader getCurrent() {
     return CURRENT.get();
+  }
+
+  /** As {@link #restartTask}, if the task has loaded much. For this reader's thread. */
+  public void restartLargeTask() {
+    if (loadedBytes > LARGE_TASK_BYTES) {
+      restartTask();
+    }
+  }
+
+  /**
+   * Throws a {@link BlockCacheExceededException} if the task has loaded much, and the cache holds
+   * far more than its capacity. Each call repeats that until the task restarts. For this reader's
+   * thread.
+   */
+  public void checkLoadedBytes() {
+    if (loadedBytes > LARGE_TASK_BYTES) {
+      BlockCache loadedCache = requireNonNull(cache);
+      if (rejection == null && loadedCache.exceedsTolerance() && isRunning()) {
+        rejection = new BlockCacheExceededException(loadedBytes, loadedCache);
+      }
+      if (rejection != null) {
+        throw rejection;
+      }
+    }
+  }
+
+  long getLoadedBytes() {
+    return loadedBytes;
+  }
+
+  void recordLoad(BlockCache target, long byteCount) {
+    cache = target;
+    loadedBytes += byteCount;
+  }
+
+  BlockBuffer getBlockBuffer() {
+    if (blockBuffer == null) {
+      blockBuffer = new BlockBuffer();
+    }
+    return blockBuffer;
   }
 
   /**
@@ -116,6 +167,11 @@ public final class SectionReader {
       referencedImages.clear();
     }
     releasedImages.forEach(SectionImage::releaseReference);
+    loadedBytes = 0;
+    rejection = null;
+    if (blockBuffer != null) {
+      blockBuffer.dropBlock();
+    }
     if (lastSection != null) {
       lastSection = null;
       lastImage = null;

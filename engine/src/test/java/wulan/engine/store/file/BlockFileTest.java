@@ -167,6 +167,50 @@ class BlockFileTest {
     }
   }
 
+  @Test
+  void scanOfSlicesReadsPastAFullCache() throws IOException {
+    int sectionLength = 64 * BLOCK_BYTES + 5;
+    int sliceLength = BLOCK_BYTES / 3 * 4;
+    cache = new BlockCache(16 * BLOCK_BYTES);
+    byte[][] contents = writeFile(sectionLength, sectionLength);
+    try (BlockFile file = openFile(new StoreDirectory(path))) {
+      SectionReader.runTask(
+          () -> {
+            for (int start = 0; start < sectionLength; start += sliceLength) {
+              int end = Math.min(sectionLength, start + sliceLength);
+              for (int index = 0; index < contents.length; index++) {
+                MemorySegment slice = file.getSection("" + index).readSlice(start, end - start);
+                assertThat(slice.toArray(ValueLayout.JAVA_BYTE))
+                    .isEqualTo(Arrays.copyOfRange(contents[index], start, end));
+              }
+            }
+            assertThat(cache.getHeldBytes()).isLessThanOrEqualTo(cache.getCapacityBytes());
+          });
+    }
+  }
+
+  @Test
+  void stopsATaskThatKeepsFarMoreThanTheCapacityUntilItRestarts() {
+    cache = new BlockCache(1 << 20);
+    int sectionLength = 20 << 20;
+    Runnable loadSection =
+        () -> new Section("zeros", sectionLength, cache, (_, _) -> {}, false).loadRange(0, sectionLength);
+    SectionReader.runTask(
+        () -> {
+          SectionReader reader = SectionReader.getCurrent();
+          for (int count = 0; count < 3; count++) {
+            loadSection.run();
+            reader.checkLoadedBytes();
+          }
+          loadSection.run();
+          assertThatThrownBy(reader::checkLoadedBytes).hasMessageContaining("--block-cache-size");
+
+          reader.restartLargeTask();
+          loadSection.run();
+          reader.checkLoadedBytes();
+        });
+  }
+
   /** Reads every section four times, in four threads, and then once more in one. */
   private static void readInOtherThreads(BlockFile file, byte[][] contents) {
     for (int threadCount : List.of(4, 1)) {
