@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.util.Map;
 import java.util.function.IntSupplier;
 import java.util.regex.Pattern;
 
@@ -19,7 +20,7 @@ public final class Json {
   /** Above every value of {@link Limit#JSON_DEPTH}, with room for the levels around a document. */
   private static final int MAX_ENVELOPE_DEPTH = 256;
 
-  private static final int HEAP_BYTES_PER_NODE = 80;
+  public static final int HEAP_BYTES_PER_NODE = 80;
 
   /** The parts of Jackson's messages that name its own options, which a client cannot change. */
   private static final Pattern PARSER_ADVICE =
@@ -78,6 +79,9 @@ public final class Json {
     long byteCount = HEAP_BYTES_PER_NODE + (node.isTextual() ? node.textValue().length() : 0L);
     for (JsonNode child : node) {
       byteCount += estimateBytes(child);
+    }
+    for (Map.Entry<String, JsonNode> property : node.properties()) {
+      byteCount += property.getKey().length();
     }
     return byteCount;
   }

@@ -88,6 +88,33 @@ class ScriptApiTest {
   }
 
   @Test
+  void addsOneFieldForANameThatDependsOnTheTime() {
+    cluster.sendExpecting(201, "PUT", "/history/_doc/1", "{'prices':{}}");
+
+    sendPost("/history/_update/1", "{'script':'ctx._source.prices[String.valueOf(ctx._now)] = 1'}");
+
+    assertThat(
+            cluster
+                .sendExpecting(200, "GET", "/history/_mapping", null)
+                .at("/history/mappings/properties/prices/properties"))
+        .hasSize(1);
+  }
+
+  @Test
+  void countsTheLengthsOfTheValuesThatAnAggregationScriptReturns() {
+    cluster.sendExpecting(201, "PUT", "/repeated/_doc/1?refresh=true", "{}");
+    String body =
+        """
+        {'size':0,'aggs':{'a':{'terms':{'script':{'params':{'text':'%s'},
+          'source':'List values = []; for (int i = 0; i < 300000; i++) { values.add(params.text); } return values;'}}}}}
+        """
+            .formatted("x".repeat(30_000));
+
+    assertThat(cluster.sendExpecting(400, "POST", "/repeated/_search", body).toString())
+        .contains("the script exceeds the limit");
+  }
+
+  @Test
   void ignoresTheFailuresOfDeletedDocuments() {
     cluster.sendExpecting(
         200, "PUT", "/sold", "{'mappings':{'properties':{'offers':{'type':'nested'}}}}");

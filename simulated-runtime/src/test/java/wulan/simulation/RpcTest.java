@@ -20,6 +20,7 @@ import wulan.runtime.NodeRuntime;
 import wulan.runtime.codec.EncodedMessage;
 import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.TypeId;
+import wulan.runtime.memory.ResponseBudget;
 import wulan.runtime.network.Lane;
 import wulan.runtime.network.Message;
 import wulan.runtime.network.NodeAddress;
@@ -35,6 +36,9 @@ class RpcTest {
   /** Its response has {@code responseBytes} bytes. */
   @TypeId(60071)
   record Download(int responseBytes) implements Request<Content> {}
+
+  @TypeId(60073)
+  record BudgetedDownload() implements Request<Content> {}
 
   @TypeId(60072)
   record Content(byte[] bytes) implements Message {}
@@ -127,6 +131,42 @@ class RpcTest {
     // The transfer lasts for longer than the expiry of a relay that answers no probe.
     assertThat(sendDownload(113 << 20)).isEqualTo("answered");
     assertThat(frameBytes.getMax()).isLessThan(300 << 10);
+  }
+
+  @Test
+  void keepsTheReservationOfAReplyUntilItsTransferEnds() {
+    separateCallerAndCallee(FormatVersions.getLatest());
+    int responseBytes = 4 << 20;
+    Lane lane = callee.getLane(Lane.Kind.DATA);
+    lane.rpc()
+        .registerHandler(
+            BudgetedDownload.class,
+            (sender, _, reply) -> {
+              ResponseBudget budget = callee.getMemory().createResponseBudget();
+              budget.reserveBytes(responseBytes);
+              budget
+                  .closeAfterReply(lane, sender.address(), reply)
+                  .onSuccess(new Content(new byte[responseBytes]));
+            });
+    List<Long> reservedBytes = new ArrayList<>();
+    simulation
+        .getNetwork()
+        .addFilter(
+            (_, _, message) -> {
+              if (message instanceof RelayRouter.Forward forward
+                  && forward.message().getEncodedSize() > 100_000) {
+                reservedBytes.add(callee.getMemory().heap.getUsedBytes());
+              }
+              return true;
+            });
+
+    assertThat(sendRequest(new BudgetedDownload(), _ -> {})).isEqualTo("answered");
+    simulation.runFor(Nanos.ofSeconds(1));
+
+    assertThat(reservedBytes)
+        .hasSizeGreaterThan(10)
+        .allMatch(byteCount -> byteCount > responseBytes / 2);
+    assertThat(callee.getMemory().heap.getUsedBytes()).isZero();
   }
 
   @Test

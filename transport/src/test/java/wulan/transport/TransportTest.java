@@ -195,7 +195,7 @@ class TransportTest {
   }
 
   /** Its constructor refuses a value on every thread while {@link #REFUSES_VALUES} is set. */
-  @TypeId(60071)
+  @TypeId(60074)
   record FragileValue(int number) implements Request<FragileValue> {
     static final AtomicBoolean REFUSES_VALUES = new AtomicBoolean();
 

@@ -3,6 +3,7 @@ package wulan.api.document;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import wulan.runtime.Json;
 
 /** Searches byte arrays eight bytes at a time. */
 public final class ByteSearch {
@@ -89,5 +90,10 @@ public final class ByteSearch {
    */
   private static long markZeros(long word) {
     return (word - LOW_BITS) & ~word & HIGH_BITS;
+  }
+
+  /** Estimates the heap that {@code json} takes as a tree, without parsing it. */
+  public static long estimateTreeBytes(byte[] json) {
+    return 2L * json.length + (long) Json.HEAP_BYTES_PER_NODE * countTokens(json, 0, json.length);
   }
 }

@@ -9,6 +9,7 @@ import static wulan.coordinator.search.SimulatedSearchCluster.createPageRequest;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,6 +107,30 @@ class SearchMemoryTest {
       assertThatThrownBy(openScroll::run).hasMessageContaining("http.max_response_memory");
       cluster.simulation.runFor(Nanos.ofSeconds(61));
     }
+  }
+
+  @Test
+  void countsTheReadersOfOpenScrollsUntilTheyEnd() {
+    Limit.RESPONSE_MEMORY.setValue(MEBIBYTE);
+    cluster.nodes.forEach(node -> node.readerBytes = MEBIBYTE / 10);
+    SearchRequest request = createPageRequest(5);
+    Runnable openScroll =
+        () ->
+            cluster
+                .getClientNode()
+                .<SearchResponse>callCoordinator(
+                    (coordinator, callback) ->
+                        coordinator.openScroll(request, Nanos.ofSeconds(60), callback));
+
+    openScroll.run();
+    assertThatThrownBy(() -> IntStream.range(0, 5).forEach(_ -> openScroll.run()))
+        .isInstanceOfSatisfying(
+            WulanException.class,
+            failure ->
+                assertThat(failure.getFailure().toString()).contains("http.max_response_memory"));
+
+    cluster.simulation.runFor(Nanos.ofSeconds(300));
+    assertThat(cluster.nodes).allMatch(node -> node.runtime.getMemory().heap.getUsedBytes() == 0);
   }
 
   @Test

@@ -153,6 +153,7 @@ final class SimulatedSearchCluster {
     @Nullable Object alignedStore;
 
     boolean readersPinMemory;
+    long readerBytes;
     boolean leaseExpired;
 
     Node(SimulatedMachine machine) {
@@ -176,6 +177,11 @@ final class SimulatedSearchCluster {
       readerReferenceCount++;
       acquisitionListener.run();
       return new ShardReader() {
+        @Override
+        public long estimateRetainedBytes() {
+          return readerBytes;
+        }
+
         @Override
         public boolean pinsMemory() {
           return readersPinMemory;

@@ -17,6 +17,11 @@ import wulan.state.index.IndexMetadata;
 public interface NodeSearcher {
   /** A reference-counted, immutable view of one copy. Thread-safe; never blocks. */
   interface ShardReader {
+    /** Returns the heap that stays in use while this reader or an equal one is open. */
+    default long estimateRetainedBytes() {
+      return 0;
+    }
+
     /** Returns about how many documents a search has to consider. */
     long getDocumentCount();
 

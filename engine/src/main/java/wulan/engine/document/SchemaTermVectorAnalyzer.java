@@ -13,10 +13,12 @@ import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
+import wulan.api.document.ByteSearch;
 import wulan.api.search.ValueOrder;
 import wulan.engine.analysis.NamedAnalyzer;
 import wulan.engineapi.document.TermVectorAnalyzer;
 import wulan.runtime.WulanException;
+import wulan.runtime.memory.TaskMemory;
 import wulan.runtime.regex.StepBudget;
 import wulan.state.index.IndexMetadata;
 import wulan.state.mapping.FieldType;
@@ -43,6 +45,7 @@ public record SchemaTermVectorAnalyzer(IndexSchemas schemas) implements TermVect
         }
       }
     }
+    TaskMemory.reserveBytes(ByteSearch.estimateTreeBytes(source));
     JsonNode json = SourceJson.parseWithNumberText(source);
     SortedMap<String, TermVector> vectors = new TreeMap<>();
     int tokenCount = 0;
@@ -118,6 +121,7 @@ public record SchemaTermVectorAnalyzer(IndexSchemas schemas) implements TermVect
               "the term vectors of the request have too many tokens; request fewer documents or [fields]");
         }
         position += increment.getPositionIncrement();
+        TaskMemory.reserveBytes((long) Character.BYTES * term.length());
         terms
             .computeIfAbsent(term.toString(), _ -> new ArrayList<>(1))
             .add(

@@ -22,6 +22,7 @@ import wulan.engine.index.SortedDocs;
 import wulan.engine.query.CombinedScoreQuery;
 import wulan.engine.query.ScriptQuery;
 import wulan.runtime.WulanException;
+import wulan.runtime.memory.TaskMemory;
 
 /** Any other clause: Lucene evaluates it, on the candidates only. */
 final class LuceneMatcher extends ScoringMatcher.Leaf {
@@ -130,8 +131,9 @@ final class LuceneMatcher extends ScoringMatcher.Leaf {
       } else if (found == doc && (twoPhase == null || twoPhase.matches())) {
         matches.addDoc(doc);
         if (scored) {
-          matchedDocs = ArrayUtil.grow(matchedDocs, matchCount + 1);
-          matchedScores = ArrayUtil.grow(matchedScores, matchCount + 1);
+          if (matchCount == matchedDocs.length) {
+            growMatches();
+          }
           matchedDocs[matchCount] = doc;
           float score = computeScore(scorer, doc, cancellation);
           matchedScores[matchCount++] = score;
@@ -143,6 +145,14 @@ final class LuceneMatcher extends ScoringMatcher.Leaf {
       doc = candidates.findNextDoc(Math.max(found, doc + 1));
     }
     return doc;
+  }
+
+  /** Every scored clause of a query keeps such arrays, so they count in {@link TaskMemory}. */
+  private void growMatches() {
+    int length = ArrayUtil.oversize(matchCount + 1, Integer.BYTES);
+    TaskMemory.reserveBytes((long) (Integer.BYTES + Float.BYTES) * (length - matchCount));
+    matchedDocs = ArrayUtil.growExact(matchedDocs, length);
+    matchedScores = ArrayUtil.growExact(matchedScores, length);
   }
 
   private float computeScore(Scorer scorer, int doc, Cancellation cancellation) throws IOException {

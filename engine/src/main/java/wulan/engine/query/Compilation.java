@@ -61,6 +61,7 @@ import wulan.engine.percolate.PercolateQuery;
 import wulan.engine.store.MetaFields;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
+import wulan.runtime.memory.TaskMemory;
 import wulan.runtime.regex.StepBudget;
 import wulan.script.compiler.ScriptContext;
 import wulan.state.index.IndexSettings;
@@ -68,6 +69,9 @@ import wulan.state.mapping.FieldType;
 
 /** The compilation of one query tree, with its limits. Used by one thread. */
 final class Compilation {
+  /** The object of one value of a {@code terms} query, without its characters. */
+  private static final int BYTES_PER_TERM = 32;
+
   /** A pattern can take milliseconds to compile. */
   private static final int STEPS_PER_CLAUSE = 256;
 
@@ -314,7 +318,9 @@ final class Compilation {
               + "], set by the [index.max_terms_count] index level setting.");
     } else if (terms.isEmpty()) {
       return MATCH_NONE;
-    } else if (isMetaField(path)) {
+    }
+    TaskMemory.reserveBytes((long) BYTES_PER_TERM * terms.size());
+    if (isMetaField(path)) {
       countLeaf();
       Query query = MetaFieldQueries.createTermsQuery(compiler, path, terms);
       // A nested document has the ID of its top-level document.

@@ -10,6 +10,7 @@ import wulan.api.query.Query.Range;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.store.MetaFields;
 import wulan.runtime.WulanException;
+import wulan.runtime.memory.TaskMemory;
 import wulan.state.mapping.FieldType;
 
 /** Queries on the fields that are not in the mapping. */
@@ -45,6 +46,7 @@ final class MetaFieldQueries {
       throw WulanException.createIllegalArgument(
           "term queries are not supported on field [" + path + "]");
     }
+    TaskMemory.reserveBytes(values.stream().mapToLong(value -> value.toString().length()).sum());
     return TermUnionQuery.createSetQuery(
         path, values.stream().map(value -> new BytesRef(value.toString())).toList());
   }

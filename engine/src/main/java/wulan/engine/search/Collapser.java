@@ -27,6 +27,7 @@ import wulan.engine.document.SchemaField;
 import wulan.engine.store.ShardSnapshot;
 import wulan.engineapi.search.NodeSearcher;
 import wulan.runtime.WulanException;
+import wulan.runtime.memory.TaskMemory;
 import wulan.state.mapping.FieldType;
 
 /**
@@ -46,6 +47,9 @@ final class Collapser {
   interface HitSource {
     Hits findHits(Query query, int limit) throws IOException;
   }
+
+  /** A hit, its key and its entries in the sets of a {@link Selection}, without characters. */
+  private static final int BYTES_PER_KEPT_HIT = 192;
 
   /** The hits that have been kept, in rank order and with their collapse keys. */
   private final class Selection {
@@ -81,6 +85,7 @@ final class Collapser {
                   hit.sortValues(),
                   key,
                   null));
+          TaskMemory.reserveBytes(BYTES_PER_KEPT_HIT + hits.getLast().estimateContentBytes());
           if (hitCountsByGroup.merge(key, 1, Integer::sum) == maxHitsPerGroup) {
             fullGroups.add(key);
           }

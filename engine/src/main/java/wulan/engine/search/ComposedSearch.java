@@ -1,5 +1,7 @@
 package wulan.engine.search;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -15,11 +17,18 @@ import wulan.engineapi.search.NodeSearcher.Shard;
 import wulan.engineapi.search.PartialResult;
 import wulan.engineapi.search.ScoreStatistics;
 import wulan.engineapi.search.ShardSearchRequest;
+import wulan.runtime.memory.MemoryBudget;
+import wulan.runtime.memory.MemoryBudgets;
 
 /**
  * Runs the {@link Rankings} of a composed page as plain searches on the same readers. Thread-safe.
  */
 final class ComposedSearch implements PreparedSearch {
+  @FunctionalInterface
+  private interface SearchRunner<X extends Exception> {
+    @Nullable PartialResult runSearch(PreparedSearch search) throws X;
+  }
+
   private final Rankings rankings;
 
   /** One for each ranking, and then the summary search if there is one. */
@@ -98,24 +107,30 @@ final class ComposedSearch implements PreparedSearch {
   @Override
   public @Nullable PartialResult trySearchPart(
       List<Shard> shards, int part, int partCount, Runnable checkDeadline) {
-    List<PartialResult> results = new ArrayList<>(searches.size());
-    for (PreparedSearch search : searches) {
-      PartialResult result = search.trySearchPart(shards, part, partCount, checkDeadline);
-      if (result == null) {
-        return null;
-      }
-      results.add(result);
-    }
-    return combineResults(results);
+    return runSearches(search -> search.trySearchPart(shards, part, partCount, checkDeadline));
   }
 
   @Override
   public PartialResult searchShards(List<Shard> shards, Runnable checkDeadline) throws IOException {
+    return requireNonNull(runSearches(search -> search.searchShards(shards, checkDeadline)));
+  }
+
+  /** Returns null if one search does. Each result is reserved while the later searches run. */
+  private <X extends Exception> @Nullable PartialResult runSearches(SearchRunner<X> runner)
+      throws X {
     List<PartialResult> results = new ArrayList<>(searches.size());
-    for (PreparedSearch search : searches) {
-      results.add(search.searchShards(shards, checkDeadline));
+    try (MemoryBudget.Reservation memory =
+        MemoryBudgets.getCurrent().responses.createReservation()) {
+      for (PreparedSearch search : searches) {
+        PartialResult result = runner.runSearch(search);
+        if (result == null) {
+          return null;
+        }
+        memory.reserveBytes(result.estimateBytes());
+        results.add(result);
+      }
+      return combineResults(results);
     }
-    return combineResults(results);
   }
 
   private PartialResult combineResults(List<PartialResult> results) {

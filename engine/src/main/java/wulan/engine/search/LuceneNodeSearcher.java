@@ -1,7 +1,5 @@
 package wulan.engine.search;
 
-import wulan.engine.store.file.BlockCacheExceededException;
-import wulan.engine.store.file.SectionReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +26,8 @@ import wulan.engine.index.format.FilterStatistics;
 import wulan.engine.query.QueryCompiler;
 import wulan.engine.store.ShardSnapshot;
 import wulan.engine.store.ShardSnapshots;
+import wulan.engine.store.file.BlockCacheExceededException;
+import wulan.engine.store.file.SectionReader;
 import wulan.engine.store.shared.ShardFeed;
 import wulan.engine.store.shared.SharedIndex;
 import wulan.engineapi.search.NodeSearcher;
@@ -48,9 +49,15 @@ import wulan.state.index.IndexMetadata;
 public final class LuceneNodeSearcher implements NodeSearcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(LuceneNodeSearcher.class);
 
+  /** Compiled queries outlast the task that has reserved them, so a search keeps only this much. */
+  private static final long MAX_KEPT_QUERY_BYTES = 2 << 20;
+
   private final class Preparation implements PreparedSearch {
     private final ShardSearchRequest request;
     private final Map<IndexUuid, CompiledQueries> queriesByIndex = new ConcurrentHashMap<>(1);
+
+    /** What all compilations have reserved, including those of dropped queries. */
+    private final AtomicLong compiledBytes = new AtomicLong();
 
     /** Whether the search has found that it needs the shards' own indexes. */
     private volatile boolean requiresShards;
@@ -63,6 +70,9 @@ public final class LuceneNodeSearcher implements NodeSearcher {
     @Override
     public void compileSearch(List<Shard> shards, Runnable checkDeadline) throws IOException {
       for (List<Shard> indexShards : groupByIndex(shards)) {
+        if (compiledBytes.get() > MAX_KEPT_QUERY_BYTES) {
+          return;
+        }
         try {
           runTask(indexShards, checkDeadline, () -> getQueries(indexShards.getFirst()));
         } catch (WulanException _) {
@@ -127,7 +137,12 @@ public final class LuceneNodeSearcher implements NodeSearcher {
     CompiledQueries getQueries(Shard shard) {
       CompiledQueries queries = queriesByIndex.get(shard.id().index());
       if (queries == null) {
+        long previousBytes = TaskMemory.getHeldBytes();
         queries = CompiledQueries.compileQueries(request, shard, schemas);
+        if (compiledBytes.addAndGet(TaskMemory.getHeldBytes() - previousBytes)
+            > MAX_KEPT_QUERY_BYTES) {
+          queriesByIndex.clear();
+        }
         queriesByIndex.put(shard.id().index(), queries);
         if (!queries.compiler().getKnnScope().fields().isEmpty()) {
           requiresShards = true;

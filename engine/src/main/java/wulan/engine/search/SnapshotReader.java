@@ -36,6 +36,11 @@ record SnapshotReader(
   }
 
   @Override
+  public long estimateRetainedBytes() {
+    return snapshot.estimateLiveDocsBytes();
+  }
+
+  @Override
   public void retainReference() {
     (shared != null ? shared : snapshot).retainReference();
   }

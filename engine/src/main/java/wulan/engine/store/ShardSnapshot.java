@@ -96,6 +96,11 @@ public interface ShardSnapshot extends AutoCloseable {
   /** Returns whether the snapshot keeps a tail on the heap that the store no longer writes. */
   boolean hasSealedTail();
 
+  /** Returns the heap of the live documents' bit sets, if a scroll can keep this snapshot. */
+  default long estimateLiveDocsBytes() {
+    return 0;
+  }
+
   /** Adds a reference, to be released by one more {@link #close}. The caller already holds one. */
   void retainReference();
 

@@ -227,6 +227,14 @@ final class StoreSnapshot implements ShardSnapshot {
   }
 
   @Override
+  public long estimateLiveDocsBytes() {
+    return leafViews.stream()
+        .filter(view -> view.deletedDocCount() > 0)
+        .mapToLong(view -> view.content().docCount() / Byte.SIZE)
+        .sum();
+  }
+
+  @Override
   public void retainReference() {
     segments.retainSegments();
   }

@@ -247,7 +247,9 @@ public final class MetadataComponent implements MasterComponent {
     for (IndexUpdate update : updates) {
       if (!update.updated.equals(update.previous)) {
 
-        addedCopyCount += update.updated.getCopyCount() - update.previous.getCopyCount();
+        addedCopyCount +=
+            IndexCreation.countLimitedCopies(update.updated)
+                - IndexCreation.countLimitedCopies(update.previous);
         changes.add(new StateChange.PutIndex(update.updated));
       }
     }

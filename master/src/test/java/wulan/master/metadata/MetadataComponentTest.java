@@ -110,6 +110,18 @@ class MetadataComponentTest {
   }
 
   @Test
+  void countsTheMinimumOfAnExpandingReplicaCountTowardTheShardLimit() {
+    master.putClusterSetting("cluster.max_shards_per_node", 5);
+    String key = "index.auto_expand_replicas";
+    assertThatThrownBy(
+            () -> master.createIndex("boats", Settings.EMPTY.withSetting(key, "20-all"), "{}"))
+        .hasMessageContaining("cluster.max_shards_per_node");
+    IndexUuid index = master.createIndex("cars", 1, 0);
+    assertThatThrownBy(() -> master.putIndexSetting(index, key, "20-all"))
+        .hasMessageContaining("cluster.max_shards_per_node");
+  }
+
+  @Test
   void refusesUnknownInvalidAndStaticSettings() {
     IndexUuid index = master.createIndex("cars", 1, 0);
     assertThatThrownBy(() -> master.putIndexSetting(index, "index.colour", 1))

@@ -58,6 +58,9 @@ public final class PendingWrite {
   /** The script of the next item while that holds one of the {@link DocumentLocks}. */
   volatile @Nullable SlowScript slowScript;
 
+  /** By item index, the time of its script's first run, or 0. Null until a script runs. */
+  private long @Nullable [] scriptMillis;
+
   /** Read the logged operations of recognized updates that return their source, by item index. */
   final Map<Integer, BlockingExecutor.Task<List<LogEntry>>> loggedOperationReads = new HashMap<>(0);
 
@@ -78,6 +81,20 @@ public final class PendingWrite {
    */
   boolean canFailItemsAlone() {
     return jobId == 0 && knownResults.length > 1;
+  }
+
+  /**
+   * Returns the {@code ctx._now} of an item, which is the same in each run of its script. A run
+   * that is repeated after a mapping change could otherwise compute another new field each time.
+   */
+  long getScriptMillis(int itemIndex, long nowMillis) {
+    if (scriptMillis == null) {
+      scriptMillis = new long[knownResults.length];
+    }
+    if (scriptMillis[itemIndex] == 0) {
+      scriptMillis[itemIndex] = nowMillis;
+    }
+    return scriptMillis[itemIndex];
   }
 
   public boolean isPartlyExecuted() {

@@ -55,14 +55,14 @@ final class UpdateScriptRunner {
   private static final long NANOS_PER_STEP = 20;
 
   private final PendingWrite write;
-  private final long nowMillis;
+  private final long batchMillis;
   private final BatchBudget budget;
   private final LongSupplier clock;
 
   /** The work of every run, a failed one included, counts in {@code budget}. */
-  UpdateScriptRunner(PendingWrite write, long nowMillis, BatchBudget budget, LongSupplier clock) {
+  UpdateScriptRunner(PendingWrite write, long batchMillis, BatchBudget budget, LongSupplier clock) {
     this.write = write;
-    this.nowMillis = nowMillis;
+    this.batchMillis = batchMillis;
     this.budget = budget;
     this.clock = clock;
   }
@@ -72,11 +72,12 @@ final class UpdateScriptRunner {
    * is a 400, and a lack of memory a 429.
    */
   @Nullable Output runScript(Script script, int itemIndex, Input input) {
+    long nowMillis = write.getScriptMillis(itemIndex, batchMillis);
     SlowScript finished = write.slowScript;
     Output output =
         finished != null && finished.hasResultFor(itemIndex, input)
             ? finished.getOutput()
-            : new BatchedRun().runScript(script, input);
+            : new BatchedRun(nowMillis).runScript(script, input);
     if (output == null) {
       budget.deferItem(
           new SlowScript(itemIndex, input, () -> runWithoutBatchLimit(script, input, nowMillis)));
@@ -91,6 +92,11 @@ final class UpdateScriptRunner {
     private @Nullable ScriptRunner runner;
     private long startNanos;
     private boolean stopped;
+    private final long nowMillis;
+
+    BatchedRun(long nowMillis) {
+      this.nowMillis = nowMillis;
+    }
 
     @Nullable Output runScript(Script script, Input input) {
       long compileStartNanos = clock.getAsLong();

@@ -44,6 +44,13 @@ final class TermVectorItem {
     source = spec.artificialSource();
   }
 
+  long sumTermLengths() {
+    return vectors.values().stream()
+        .flatMap(vector -> vector.terms().keySet().stream())
+        .mapToLong(String::length)
+        .sum();
+  }
+
   int countTokens() {
     return vectors.values().stream()
         .flatMap(vector -> vector.terms().values().stream())

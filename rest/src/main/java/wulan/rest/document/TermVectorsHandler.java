@@ -34,6 +34,7 @@ import wulan.runtime.NodeRuntime;
 import wulan.runtime.WulanException;
 import wulan.runtime.memory.MemoryBudgets;
 import wulan.runtime.memory.ResponseBudget;
+import wulan.runtime.memory.TaskMemory;
 import wulan.runtime.network.Lane;
 import wulan.runtime.task.BlockingExecutor;
 import wulan.runtime.task.Scheduler;
@@ -110,6 +111,8 @@ final class TermVectorsHandler {
               + " documents, but named "
               + elements.size());
     }
+    // Each item converts its own copy of the defaults.
+    request.reserveHeap(Json.estimateBytes(defaults) * (elements.size() - 1));
     return prepareCall(
         request,
         elements.stream().map(element -> TermVectorSpec.parseSpec(defaults, element)).toList(),
@@ -130,6 +133,10 @@ final class TermVectorsHandler {
       }
       new Call(specs, options, isMultiple, callback).readDocuments();
     };
+  }
+
+  private static long estimateBytes(TermVectorItem item) {
+    return (long) BYTES_PER_TOKEN * item.countTokens() + Character.BYTES * item.sumTermLengths();
   }
 
   /** One request. Data loop only, except for {@link #analyzeSources}. */
@@ -209,12 +216,17 @@ final class TermVectorsHandler {
       int tokenCount = 0;
       for (TermVectorItem item : items) {
         try {
-          analyzeSource(state, item, MAX_TOKEN_COUNT - tokenCount);
+          int maxTokenCount = MAX_TOKEN_COUNT - tokenCount;
+          TaskMemory.runTask(
+              () -> {
+                analyzeSource(state, item, maxTokenCount);
+                return item;
+              });
         } catch (WulanException failure) {
           item.failure = failure.getFailure();
         }
         tokenCount += item.countTokens();
-        budget.reserveBytes((long) BYTES_PER_TOKEN * item.countTokens());
+        budget.reserveBytes(estimateBytes(item));
         List<Query> queries = item.listStatisticsQueries();
         int lookupSize = Limit.CLAUSE_COUNT.getCount();
         for (int start = 0; start < queries.size(); start += lookupSize) {
@@ -310,9 +322,7 @@ final class TermVectorsHandler {
               });
       callback.onSuccess(
           response
-              .withAdmittedBytes(
-                  (long) BYTES_PER_TOKEN
-                      * items.stream().mapToInt(TermVectorItem::countTokens).sum())
+              .withAdmittedBytes(items.stream().mapToLong(TermVectorsHandler::estimateBytes).sum())
               .withFailurePaths(
                   items.stream().anyMatch(item -> item.failure != null)
                       ? MultiGetHandler.FAILURE_PATHS

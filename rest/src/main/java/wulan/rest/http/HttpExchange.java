@@ -4,11 +4,16 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.util.AsciiString;
 import java.io.IOException;
@@ -38,6 +43,9 @@ final class HttpExchange {
 
   /** Health checks and metrics stay below this size, and are always answered. */
   private static final int MIN_REJECTED_RESPONSE_BYTES = 1 << 20;
+
+  /** The response, its failure, and the failure of that. A response without a body follows. */
+  private static final int MAX_RENDER_ATTEMPT_COUNT = 3;
 
   /** A browser sends these types to another origin only after a preflight, which is refused. */
   private static final Pattern JSON_CONTENT_TYPE =
@@ -256,7 +264,8 @@ final class HttpExchange {
     RestRequest restRequest =
         new RestRequest(
                 request.method().name(), path, parameters, content, authorizer, () -> cancelled)
-            .withOpaqueId(request.headers().get(OPAQUE_ID, ""));
+            .withOpaqueId(request.headers().get(OPAQUE_ID, ""))
+            .withHeapReserver(body::reserveHeap);
     format = ResponseFormat.parseFormat(restRequest);
     RestHandler.Action action = handler.prepareAction(restRequest);
     restRequest.checkFullyRead();
@@ -278,53 +287,67 @@ final class HttpExchange {
     }
   }
 
+  /** Exhausted direct memory does not end the JVM, and the client must still get a response. */
   private FullHttpResponse renderResponse(RestResponse response, ByteBufAllocator allocator) {
-    try {
-      // A write or a scroll page has taken effect by now, so only another GET can be rejected.
-      boolean rejectable = request.method().equals(HttpMethod.GET) && response.admittedBytes() == 0;
-      FullHttpResponse rendered =
-          ResponseCompressor.compressIfAccepted(
-              request, format.renderResponse(response, allocator, server.memory().responses));
-      addHeaders(response, rendered.headers());
-      long addedBytes = rendered.content().capacity() - responseMemory.getHeldBytes();
+    RestResponse current = response;
+    for (int attempt = 0; attempt < MAX_RENDER_ATTEMPT_COUNT; attempt++) {
       try {
-        int renderedBytes = rendered.content().capacity();
-        if (!firstIndex.isEmpty() && renderedBytes > MemoryBudget.UNCOUNTED_BYTES) {
-          claims.add(
-              indexShares.claimResponse(
-                  firstIndex, renderedBytes, response.status() < 300 && isRepeatableRead()));
-        }
-        if (rejectable && addedBytes > MIN_REJECTED_RESPONSE_BYTES) {
-          responseMemory.reserveBytes(addedBytes);
-        } else {
-          responseMemory.adjustBytes(addedBytes);
-        }
-      } catch (WulanException rejection) {
-        rendered.release();
-        throw rejection;
+        return renderOnce(current, allocator);
+      } catch (IOException | RuntimeException | OutOfMemoryError | StackOverflowError exception) {
+        format = ResponseFormat.DEFAULT;
+        current = RestResponse.ofFailure(convertException(exception).getFailure());
       }
-      server
-          .observer()
-          .onRequestCompleted(
-              new CompletedRequest(
-                  request.method().name(),
-                  route == null ? "" : route.path(),
-                  route == null ? null : route.access(),
-                  request.uri(),
-                  firstIndex,
-                  auditDetail,
-                  authorizer,
-                  clientAddress,
-                  request.headers().get(OPAQUE_ID),
-                  response,
-                  server.dataLoop().getNanos() - startNanos));
-      return rendered;
-    } catch (IOException | RuntimeException | OutOfMemoryError | StackOverflowError exception) {
-      // Exhausted direct memory does not end the JVM, and the client must still get a response.
-      format = ResponseFormat.DEFAULT;
-      return renderResponse(
-          RestResponse.ofFailure(convertException(exception).getFailure()), allocator);
     }
+    FullHttpResponse empty =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            HttpResponseStatus.valueOf(current.status()),
+            Unpooled.EMPTY_BUFFER);
+    HttpUtil.setContentLength(empty, 0);
+    return empty;
+  }
+
+  private FullHttpResponse renderOnce(RestResponse response, ByteBufAllocator allocator)
+      throws IOException {
+    // A write or a scroll page has taken effect by now, so only another GET can be rejected.
+    boolean rejectable = request.method().equals(HttpMethod.GET) && response.admittedBytes() == 0;
+    FullHttpResponse rendered =
+        ResponseCompressor.compressIfAccepted(
+            request, format.renderResponse(response, allocator, server.memory().responses));
+    addHeaders(response, rendered.headers());
+    long addedBytes = rendered.content().capacity() - responseMemory.getHeldBytes();
+    try {
+      int renderedBytes = rendered.content().capacity();
+      if (!firstIndex.isEmpty() && renderedBytes > MemoryBudget.UNCOUNTED_BYTES) {
+        claims.add(
+            indexShares.claimResponse(
+                firstIndex, renderedBytes, response.status() < 300 && isRepeatableRead()));
+      }
+      if (rejectable && addedBytes > MIN_REJECTED_RESPONSE_BYTES) {
+        responseMemory.reserveBytes(addedBytes);
+      } else {
+        responseMemory.adjustBytes(addedBytes);
+      }
+    } catch (WulanException rejection) {
+      rendered.release();
+      throw rejection;
+    }
+    server
+        .observer()
+        .onRequestCompleted(
+            new CompletedRequest(
+                request.method().name(),
+                route == null ? "" : route.path(),
+                route == null ? null : route.access(),
+                request.uri(),
+                firstIndex,
+                auditDetail,
+                authorizer,
+                clientAddress,
+                request.headers().get(OPAQUE_ID),
+                response,
+                server.dataLoop().getNanos() - startNanos));
+    return rendered;
   }
 
   /** Returns whether the request has changed nothing, unlike a write or the start of a scroll. */

@@ -24,6 +24,7 @@ record RequestTarget(String rawPath, Map<String, String> parameters) {
     QueryStringDecoder decoder =
         QueryStringDecoder.builder()
             .semicolonIsNormalChar(true)
+            .maxParams(Integer.MAX_VALUE)
             .charset(ISO_8859_1)
             .build(uri.replace("#", "%23"));
     Map<String, String> parameters = new HashMap<>();

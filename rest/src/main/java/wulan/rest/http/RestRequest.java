@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Json;
@@ -33,6 +34,7 @@ public final class RestRequest {
   private @Nullable String firstIndex;
   private String auditDetail = "";
   private String opaqueId = "";
+  private LongConsumer heapReserver = _ -> {};
 
   public RestRequest(
       String method,
@@ -101,6 +103,19 @@ public final class RestRequest {
   public RestRequest withOpaqueId(String id) {
     opaqueId = id;
     return this;
+  }
+
+  RestRequest withHeapReserver(LongConsumer reserver) {
+    heapReserver = reserver;
+    return this;
+  }
+
+  /**
+   * Counts {@code byteCount} toward the body until the response is sent, for what the handler makes
+   * of it beyond one tree. Throws a 413 or a 429. It must be called before the handler responds.
+   */
+  public void reserveHeap(long byteCount) {
+    heapReserver.accept(byteCount);
   }
 
   public String getMethod() {

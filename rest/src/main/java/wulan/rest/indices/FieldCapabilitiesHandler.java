@@ -1,7 +1,9 @@
 package wulan.rest.indices;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -16,6 +18,7 @@ import wulan.dsl.query.QueryParser;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
+import wulan.rest.http.RestResponse;
 import wulan.runtime.Json;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
@@ -33,6 +36,9 @@ public record FieldCapabilitiesHandler(AdminContext context) implements RestHand
       this(type, searchable, aggregatable, Json.MAPPER.missingNode());
     }
   }
+
+  /** The heap of one field of one index while the response is written. */
+  private static final int BYTES_PER_FIELD = 128;
 
   private static final Capability UNMAPPED = new Capability("unmapped", false, false);
 
@@ -62,12 +68,31 @@ public record FieldCapabilitiesHandler(AdminContext context) implements RestHand
       throw WulanException.createValidationError("no fields specified");
     }
     boolean includesUnmapped = request.getBoolean("include_unmapped", false);
-    return context.prepareRead(
-        request, state -> renderResponse(resolveIndices.apply(state), patterns, includesUnmapped));
+    return context.prepareAction(
+        request,
+        (state, callback) -> {
+          List<IndexState> indices = resolveIndices.apply(state);
+          // A large estimate moves the rendering off the event loops.
+          long fieldCount =
+              indices.stream()
+                  .mapToLong(
+                      index -> index.metadata().mapping().fields().size() + METADATA_FIELDS.size())
+                  .sum();
+          callback.onSuccess(
+              RestResponse.ofJson(
+                      200,
+                      generator -> writeResponse(generator, indices, patterns, includesUnmapped))
+                  .withAdmittedBytes(BYTES_PER_FIELD * fieldCount));
+        });
   }
 
-  private static ObjectNode renderResponse(
-      List<IndexState> indices, List<String> patterns, boolean includesUnmapped) {
+  /** Writes one field at a time, so that the limit of a response's size ends a large one. */
+  private static void writeResponse(
+      JsonGenerator generator,
+      List<IndexState> indices,
+      List<String> patterns,
+      boolean includesUnmapped)
+      throws IOException {
     SortedSet<String> indexNames = new TreeSet<>();
     SortedMap<String, SortedMap<String, Capability>> capabilitiesByField = new TreeMap<>();
     for (IndexState index : indices) {
@@ -80,17 +105,20 @@ public record FieldCapabilitiesHandler(AdminContext context) implements RestHand
                       .computeIfAbsent(field, _ -> new TreeMap<>())
                       .put(indexName, capability));
     }
-    ObjectNode response = Json.createObject();
-    indexNames.forEach(response.putArray("indices")::add);
-    ObjectNode fields = response.putObject("fields");
-    capabilitiesByField.forEach(
-        (field, capabilitiesByIndex) -> {
-          if (includesUnmapped) {
-            indexNames.forEach(name -> capabilitiesByIndex.putIfAbsent(name, UNMAPPED));
-          }
-          renderField(fields.putObject(field), capabilitiesByIndex);
-        });
-    return response;
+    generator.writeStartObject();
+    generator.writeObjectField("indices", indexNames);
+    generator.writeObjectFieldStart("fields");
+    while (!capabilitiesByField.isEmpty()) {
+      Map.Entry<String, SortedMap<String, Capability>> field = capabilitiesByField.pollFirstEntry();
+      if (includesUnmapped) {
+        indexNames.forEach(name -> field.getValue().putIfAbsent(name, UNMAPPED));
+      }
+      ObjectNode json = Json.createObject();
+      renderField(json, field.getValue());
+      generator.writeObjectField(field.getKey(), json);
+    }
+    generator.writeEndObject();
+    generator.writeEndObject();
   }
 
   /** Returns the fields that match {@code patterns}, and the objects that contain them. */

@@ -15,6 +15,7 @@ import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
+import wulan.api.document.ByteSearch;
 import wulan.api.document.DocumentRead;
 import wulan.api.document.SourceFilter;
 import wulan.api.document.SourcePaths;
@@ -49,10 +50,15 @@ record DocumentLookups(DocumentCoordinator coordinator, SearchCoordinator search
   private static final Set<String> DATA_KEYS =
       Set.of("match", "match_phrase", "match_phrase_prefix", "match_bool_prefix", "doc", "meta");
 
-  /** {@code filler} copies from the source into the body, and returns how many values it copied. */
-  private record Lookup(DocumentRead read, ToLongFunction<JsonNode> filler, boolean required) {
+  /**
+   * @param filler copies from the source into the body, and returns how many values it copied
+   * @param required whether a missing document fails the search
+   * @param keepsSource whether the body then has the whole source
+   */
+  private record Lookup(
+      DocumentRead read, ToLongFunction<JsonNode> filler, boolean required, boolean keepsSource) {
     Lookup(DocumentRead read, ToLongFunction<JsonNode> filler) {
-      this(read, filler, false);
+      this(read, filler, false, false);
     }
   }
 
@@ -69,7 +75,9 @@ record DocumentLookups(DocumentCoordinator coordinator, SearchCoordinator search
               document.sourcesByIndex().put(targetName, (ObjectNode) source);
             }
             return source.size();
-          });
+          },
+          false,
+          true);
     }
   }
 
@@ -159,7 +167,7 @@ record DocumentLookups(DocumentCoordinator coordinator, SearchCoordinator search
                 outcomes -> {
                   RestHandler.Action resolvedAction;
                   try {
-                    fillValues(searches, outcomes.iterator());
+                    fillValues(request, searches, outcomes.iterator());
                     resolvedAction = preparer.get();
                   } catch (RuntimeException exception) {
                     callback.onFailure(WulanException.convertException(exception));
@@ -335,7 +343,7 @@ record DocumentLookups(DocumentCoordinator coordinator, SearchCoordinator search
     json.remove(List.of("index", "id", "routing"));
     ObjectNode document = json.putObject("document");
     search.lookups.add(
-        new Lookup(read, source -> document.setAll((ObjectNode) source).size(), true));
+        new Lookup(read, source -> document.setAll((ObjectNode) source).size(), true, true));
   }
 
   private static void extractLikedDocument(ObjectNode json, Search search) {
@@ -357,8 +365,10 @@ record DocumentLookups(DocumentCoordinator coordinator, SearchCoordinator search
   }
 
   /** A missing document leaves no values unless it is required; a failed read fails its search. */
-  private static void fillValues(List<Search> searches, Iterator<ReadOutcome> outcomes) {
+  private static void fillValues(
+      RestRequest request, List<Search> searches, Iterator<ReadOutcome> outcomes) {
     long valueCount = 0;
+    long reusableBytes = 0;
     for (Search search : searches) {
       for (Lookup lookup : search.lookups) {
         ReadOutcome outcome = outcomes.next();
@@ -380,6 +390,10 @@ record DocumentLookups(DocumentCoordinator coordinator, SearchCoordinator search
             SourceFilter.parseMappingFilter(
                     requireNonNull(outcome.index()).mapping().findSourceFilter())
                 .filterSource(requireNonNull(outcome.document().source()));
+        // The reservation of a tree that was dropped serves the next one.
+        long treeBytes = ByteSearch.estimateTreeBytes(source);
+        request.reserveHeap(Math.max(0, treeBytes - reusableBytes));
+        reusableBytes = Math.max(reusableBytes, treeBytes) - (lookup.keepsSource() ? treeBytes : 0);
         valueCount += lookup.filler().applyAsLong(ExactJson.parseTree(source));
         if (valueCount > MAX_VALUE_COUNT) {
           throw WulanException.createIllegalArgument(

@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.zip.Deflater;
@@ -130,5 +131,55 @@ class RequestDecodingTest {
     List.of("{}", " \r\n", "{ }\n", "[]", "null").forEach(RequestDecodingTest::ignoreBody);
     assertThatThrownBy(() -> ignoreBody("{\"a\":1}"))
         .hasMessageContaining("does not support having a body");
+  }
+
+  @Test
+  void keepsEveryParameter() {
+    assertThat(decodeParameters("/listings/_doc/1?" + "pretty&".repeat(1100) + "op_type=create"))
+        .containsEntry("op_type", "create");
+  }
+
+  @Test
+  void refusesAPresetDictionary() throws IOException {
+    ByteArrayOutputStream encoded = new ByteArrayOutputStream();
+    try (Deflater deflater = new Deflater();
+        OutputStream output = new DeflaterOutputStream(encoded, deflater)) {
+      deflater.setDictionary("title".getBytes(UTF_8));
+      output.write(CONTENT.getBytes(UTF_8));
+    }
+
+    assertThatThrownBy(() -> decodeBody("Content-Encoding", "deflate", encoded.toByteArray()))
+        .hasMessageContaining("preset dictionary");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"gzip, gzip", "zlib, deflate", "raw, deflate"})
+  void refusesBytesAfterTheCompressedData(String framing, String coding) throws IOException {
+    byte[] member = encodeContent(framing);
+    for (int extraLength = 1; extraLength < 10; extraLength++) {
+      byte[] encoded = Arrays.copyOf(member, member.length + extraLength);
+      System.arraycopy(member, 0, encoded, member.length, extraLength);
+
+      assertThatThrownBy(() -> decodeBody("Content-Encoding", coding, encoded))
+          .hasMessageContaining("malformed request body");
+    }
+  }
+
+  /** The members end at every distance from the end of the inflater's buffer. */
+  @Test
+  void decodesEveryMemberOfAGzipBody() throws IOException {
+    ByteArrayOutputStream members = new ByteArrayOutputStream();
+    StringBuilder expected = new StringBuilder();
+    for (int number = 0; members.size() < 200_000; number++) {
+      String text = Integer.toString(number * 7919 % 100_003);
+      try (OutputStream output = new GZIPOutputStream(members)) {
+        output.write(text.getBytes(UTF_8));
+      }
+      expected.append(text);
+      if (members.size() % 8192 < 64) {
+        assertThat(decodeBody("Content-Encoding", "gzip", members.toByteArray()))
+            .isEqualTo(expected.toString());
+      }
+    }
   }
 }

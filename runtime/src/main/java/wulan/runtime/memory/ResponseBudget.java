@@ -79,7 +79,7 @@ public final class ResponseBudget implements AutoCloseable {
         result -> {
           reply.onSuccess(result);
           if (reservation.isCounted()) {
-            lane.network().awaitWritable(caller, this::close);
+            lane.rpc().awaitSent(caller, this::close);
           } else {
             close();
           }

@@ -47,6 +47,11 @@ public final class TaskMemory {
     return CURRENT.isBound() ? step.call() : runTask(step);
   }
 
+  /** Returns what the current task has reserved, or 0 outside a task. */
+  public static long getHeldBytes() {
+    return CURRENT.isBound() ? CURRENT.get().reservation.getHeldBytes() : 0;
+  }
+
   /** Counts {@code byteCount} before it is allocated, or throws a 429. A negative one releases. */
   public static void reserveBytes(long byteCount) {
     if (CURRENT.isBound()) {

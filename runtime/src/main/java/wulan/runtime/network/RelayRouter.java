@@ -135,6 +135,11 @@ public final class RelayRouter {
     return route != null && route.isDirectLinkBroken();
   }
 
+  /** See {@link Rpc#awaitSent}. */
+  void awaitSent(NodeAddress destination, Runnable action) {
+    transfers.awaitSent(destination, () -> network.awaitWritable(destination, action));
+  }
+
   /** {@code relay} is null for the direct link. */
   void sendMessage(NodeAddress destination, @Nullable NodeAddress relay, Message message) {
     if (relay == null) {

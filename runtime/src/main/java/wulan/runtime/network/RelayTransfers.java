@@ -1,9 +1,14 @@
 package wulan.runtime.network;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
@@ -56,6 +61,10 @@ final class RelayTransfers {
   /** The queue of a route. Its first message is the running transfer. */
   private static final class Outbox {
     final Deque<EncodedMessage> messages = new ArrayDeque<>();
+
+    /** What runs when a message leaves the queue. */
+    final Map<EncodedMessage, List<Runnable>> listenersByMessage = new IdentityHashMap<>(0);
+
     long queuedBytes;
     long transferId;
     int offset;
@@ -81,7 +90,7 @@ final class RelayTransfers {
   private final Network network;
   private final Scheduler scheduler;
   private final long bootId;
-  private final Map<Route, Outbox> outboxes = new HashMap<>();
+  private final Map<Route, Outbox> outboxes = new LinkedHashMap<>();
   private final Map<Route, Assembly> assemblies = new HashMap<>();
   private long nextTransferId;
 
@@ -107,6 +116,31 @@ final class RelayTransfers {
       outbox.messages.add(encoded);
       outbox.queuedBytes += encoded.getEncodedSize();
     }
+  }
+
+  /**
+   * Runs {@code action} once the messages that are now queued for {@code destination} have left.
+   */
+  void awaitSent(NodeAddress destination, Runnable action) {
+    List<Outbox> queues =
+        outboxes.entrySet().stream()
+            .filter(entry -> entry.getKey().peer.equals(destination))
+            .map(Map.Entry::getValue)
+            .toList();
+    AtomicInteger pendingCount = new AtomicInteger(queues.size() + 1);
+    Runnable countDown =
+        () -> {
+          if (pendingCount.decrementAndGet() == 0) {
+            action.run();
+          }
+        };
+    for (Outbox outbox : queues) {
+      outbox
+          .listenersByMessage
+          .computeIfAbsent(outbox.messages.getLast(), _ -> new ArrayList<>(1))
+          .add(countDown);
+    }
+    countDown.run();
   }
 
   /** Returns the transferred message if {@code message} is its last fragment, or else null. */
@@ -137,9 +171,13 @@ final class RelayTransfers {
     outboxes.remove(route);
   }
 
-  private static EncodedMessage removeFirstMessage(Outbox outbox) {
+  private EncodedMessage removeFirstMessage(Outbox outbox) {
     EncodedMessage message = outbox.messages.removeFirst();
     outbox.queuedBytes -= message.getEncodedSize();
+    List<Runnable> listeners = outbox.listenersByMessage.remove(message);
+    if (listeners != null) {
+      listeners.forEach(scheduler::executeTask);
+    }
     return message;
   }
 

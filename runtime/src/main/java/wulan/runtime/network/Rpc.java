@@ -375,6 +375,14 @@ public final class Rpc {
     }
   }
 
+  /**
+   * Runs {@code action}, possibly inline, once the queues to {@code destination} have drained: that
+   * of the direct connection, and those of its relays.
+   */
+  public void awaitSent(NodeAddress destination, Runnable action) {
+    router.awaitSent(destination, action);
+  }
+
   /** Sends {@code request}. The callback never runs inline, and never runs after cancellation. */
   @SuppressWarnings("unchecked")
   public <R extends Message> CallHandle callNode(

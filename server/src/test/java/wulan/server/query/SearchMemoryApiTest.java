@@ -303,6 +303,70 @@ class SearchMemoryApiTest {
   }
 
   @Test
+  void countsTheScoresThatEachClauseKeeps() {
+    new SearchServer(cluster.getUri(0))
+        .loadIndex(
+            "scored",
+            "{\"settings\":{\"number_of_shards\":1,\"number_of_replicas\":0}}",
+            IntStream.range(0, 10_000).mapToObj(id -> Json.createObject().put("id", id)).toList());
+    cluster.sendExpecting(200, "POST", "/scored/_forcemerge?max_num_segments=1", null);
+    String clauses =
+        IntStream.range(1, 400)
+            .mapToObj("{'function_score':{'weight':%d,'min_score':0.5}}"::formatted)
+            .collect(joining(","));
+
+    assertExceedsResponseMemory(
+        "/scored/_search", "{'query':{'bool':{'should':[" + clauses + "]}}}");
+  }
+
+  @Test
+  void countsTheValuesOfTermsQueries() {
+    String terms = "{'terms':{'number':%s}}".formatted(Collections.nCopies(60_000, 1));
+
+    assertExceedsResponseMemory(
+        "/listings/_search",
+        "{'query':{'bool':{'should':%s}}}".formatted(Collections.nCopies(8, terms)));
+  }
+
+  @Test
+  void countsTheTermsOfTermVectors() {
+    assertExceedsResponseMemory(
+        "/wide/_termvectors",
+        "{'doc':{'f0':'%s'},'per_field_analyzer':{'f0':'paths'}}"
+            .formatted(("/" + "x".repeat(9)).repeat(1_500)));
+  }
+
+  private static void assertExceedsResponseMemory(String path, String body) {
+    assertThat(cluster.sendExpecting(429, "POST", path, body).toString())
+        .contains("http.max_response_memory");
+  }
+
+  @Test
+  void countsWhatAHandlerCopiesOrReadsIntoTheBody() {
+    cluster.sendExpecting(
+        201,
+        "PUT",
+        "/parts/_doc/large?refresh=true",
+        "{'views':%s}".formatted(Collections.nCopies(5_000, "{}")));
+    String limit = "{'transient':{'http.max_request_memory':%s}}";
+    cluster.sendExpecting(200, "PUT", "/_cluster/settings", limit.formatted("'8mb'"));
+    try {
+      cluster.sendExpecting(
+          413,
+          "POST",
+          "/wide/_mtermvectors",
+          "{'docs':%s,'parameters':{'doc':{'other':'%s'}}}"
+              .formatted(Collections.nCopies(100, "{}"), "x".repeat(100_000)));
+      String search =
+          "{}\n{'query':{'percolate':{'field':'query','index':'parts','id':'large'}}}\n";
+      cluster.sendExpecting(200, "POST", "/parts/_msearch", search);
+      cluster.sendExpecting(413, "POST", "/parts/_msearch", search.repeat(50));
+    } finally {
+      cluster.sendExpecting(200, "PUT", "/_cluster/settings", limit.formatted("null"));
+    }
+  }
+
+  @Test
   void refusesMappingsThatExceedTheResponseSize() {
     String properties =
         IntStream.range(0, 900)

@@ -11,10 +11,12 @@ import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 import wulan.engineapi.search.NodeSearcher.Shard;
+import wulan.engineapi.search.NodeSearcher.ShardReader;
 import wulan.runtime.Cancellable;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Limit;
 import wulan.runtime.WulanException;
+import wulan.runtime.memory.MemoryBudget;
 import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
 import wulan.state.index.IndexMetadata;
@@ -31,7 +33,13 @@ public final class ReaderContexts {
   private final Scheduler scheduler;
   private final Map<Long, Context> contexts = new LinkedHashMap<>();
 
-  ReaderContexts(Scheduler scheduler) {
+  /** The contexts that were opened between two refreshes have equal readers, which count once. */
+  private final Map<ShardReader, Integer> contextCountsByReader = new HashMap<>();
+
+  private final MemoryBudget.Reservation memory;
+
+  ReaderContexts(Scheduler scheduler, MemoryBudget budget) {
+    this.memory = budget.createReservation();
     this.scheduler = scheduler;
   }
 
@@ -48,15 +56,26 @@ public final class ReaderContexts {
     return contexts.size();
   }
 
-  /** Adds its own references to {@code shards}. A shard that the context has keeps its reader. */
+  /**
+   * Adds its own references to {@code shards}. A shard that the context has keeps its reader.
+   * Throws a 429 if the readers do not fit.
+   */
   void openContext(long contextId, List<Shard> shards, long keepAliveNanos) {
     if (contexts.size() >= Limit.CONTEXT_COUNT.getCount() && !contexts.containsKey(contextId)) {
       throw createLimitFailure();
     }
+    long requiredBytes =
+        shards.stream()
+            .map(Shard::reader)
+            .filter(reader -> !contextCountsByReader.containsKey(reader))
+            .mapToLong(ShardReader::estimateRetainedBytes)
+            .sum();
+    memory.reserveBytes(requiredBytes);
+    memory.adjustBytes(-requiredBytes);
     Context context = contexts.computeIfAbsent(contextId, _ -> new Context());
     for (Shard shard : shards) {
       if (context.shardsByOrdinal.putIfAbsent(shard.ordinal(), shard) == null) {
-        shard.reader().retainReference();
+        retainReader(shard.reader());
       }
     }
     // The shards of one index can come from several requests, and are compiled with one mapping.
@@ -94,10 +113,7 @@ public final class ReaderContexts {
               keepAliveNanos,
               () -> {
                 contexts.remove(contextId);
-                context
-                    .shardsByOrdinal
-                    .values()
-                    .forEach(shard -> shard.reader().releaseReference());
+                context.shardsByOrdinal.values().forEach(shard -> releaseReader(shard.reader()));
               });
     }
   }
@@ -111,5 +127,20 @@ public final class ReaderContexts {
             renewContext(contextId, 0);
           }
         });
+  }
+
+  private void retainReader(ShardReader reader) {
+    reader.retainReference();
+    if (contextCountsByReader.merge(reader, 1, Integer::sum) == 1) {
+      memory.adjustBytes(reader.estimateRetainedBytes());
+    }
+  }
+
+  private void releaseReader(ShardReader reader) {
+    if (contextCountsByReader.merge(reader, -1, Integer::sum) == 0) {
+      contextCountsByReader.remove(reader);
+      memory.adjustBytes(-reader.estimateRetainedBytes());
+    }
+    reader.releaseReference();
   }
 }

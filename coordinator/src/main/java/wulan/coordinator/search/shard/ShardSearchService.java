@@ -124,7 +124,7 @@ public final class ShardSearchService {
     this.copiedBytes = copiedBytes;
     this.latencyListener = latencyListener;
     this.queue = new SearchQueue(scheduler, runtime.getSearchExecutor());
-    this.contexts = new ReaderContexts(scheduler);
+    this.contexts = new ReaderContexts(scheduler, memory.searchState);
     this.pendingFetches = new PendingFetches(scheduler, memory, runtime.getIdentity().bootId());
     lane.rpc()
         .registerAbortableHandler(

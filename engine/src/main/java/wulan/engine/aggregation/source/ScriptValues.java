@@ -141,6 +141,8 @@ final class ScriptValues {
     if (value == null) {
       return;
     }
+    // A list can have one long string many times, and each element is encoded and hashed.
+    execution.countSteps(value instanceof String text ? text.length() / Long.BYTES : 0);
     output.ensureCapacity(length + 1L);
     output.values[length] =
         switch (kind) {

@@ -1,6 +1,7 @@
 package wulan.engine.store.file;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -194,7 +194,9 @@ class BlockFileTest {
     cache = new BlockCache(1 << 20);
     int sectionLength = 20 << 20;
     Runnable loadSection =
-        () -> new Section("zeros", sectionLength, cache, (_, _) -> {}, false).loadRange(0, sectionLength);
+        () ->
+            new Section("zeros", sectionLength, cache, (_, _) -> {}, false)
+                .loadRange(0, sectionLength);
     SectionReader.runTask(
         () -> {
           SectionReader reader = SectionReader.getCurrent();
