@@ -160,7 +160,10 @@ final class CopyBatchBuilder {
         new CopyItems(job.parameters().action(), job.selectRules(id), destination);
     Findings findings =
         new Findings(
-            false, duplicateShards.getOrDefault(id, Set.of()), orphans.getOrDefault(id, List.of()));
+            false,
+            duplicateShards.getOrDefault(id, Set.of()),
+            orphans.getOrDefault(id, List.of()),
+            mayHaveOtherRouting(entry));
     List<SourceRecord> records = entry.records;
     if (entry.seqNo < 0 && !findings.duplicateShards().isEmpty()) {
       // Stored like a document that precedes the job, it makes the other one a conflict.
@@ -176,11 +179,17 @@ final class CopyBatchBuilder {
     List<JobWrite.Item> merged = new ArrayList<>(items);
     merged.removeIf(item -> formerShards.contains(item.shardNumber()));
     copyItems
-        .createItems(entry.changes, entry.seqNo, new Findings(true, Set.of(), List.of()))
+        .createItems(entry.changes, entry.seqNo, new Findings(true, Set.of(), List.of(), true))
         .stream()
         .filter(item -> formerShards.contains(item.shardNumber()))
         .forEach(merged::add);
     return merged;
+  }
+
+  /** A lookup that has found one change shows that no other shard has had the ID during the job. */
+  private boolean mayHaveOtherRouting(Entry entry) {
+    return entry.records.stream().anyMatch(SourceRecord::hasFormerRouting)
+        || (entry.changes.size() != 1 && context.requireIndex(source).shardCount() > 1);
   }
 
   /**

@@ -34,9 +34,14 @@ record CopyItems(JobAction action, CopyRules rules, IndexMetadata destination) {
    *
    * @param moved whether the destination gets or keeps a document with this ID in some shard
    * @param duplicateShards the destination's shards for which the source has two documents
+   * @param mayHaveOtherRouting whether the job can have read a deleted ID under several routings
    */
-  record Findings(boolean moved, Set<Integer> duplicateShards, List<WriteItem.Orphan> orphans) {
-    static final Findings NONE = new Findings(false, Set.of(), List.of());
+  record Findings(
+      boolean moved,
+      Set<Integer> duplicateShards,
+      List<WriteItem.Orphan> orphans,
+      boolean mayHaveOtherRouting) {
+    static final Findings NONE = new Findings(false, Set.of(), List.of(), false);
   }
 
   /** What one shard of the destination gets. */
@@ -77,7 +82,9 @@ record CopyItems(JobAction action, CopyRules rules, IndexMetadata destination) {
               || item.marker != null
               || item.orphan != null
               || item.deletes.stream().anyMatch(delete -> hasEffect(delete, moved))) {
-            boolean duplicate = findings.duplicateShards.contains(shardNumber);
+            boolean duplicate =
+                findings.duplicateShards.contains(shardNumber)
+                    || (!item.hasDocument && findings.mayHaveOtherRouting);
             items.add(new JobWrite.Item(shardNumber, seqNo, createWrite(item, moved, duplicate)));
           }
         });

@@ -26,26 +26,23 @@ import wulan.state.index.IndexState;
  * only.
  */
 record OrphanFinder(JobContext context, IndexUuid source, IndexMetadata destination) {
-  /** An index has the analysis version of the format version in which it was created. */
-  private static final int FIRST_VERSION_WITH_STAMPS = 4;
-
   /** Returns whether the destination can have an orphan that a job with {@code rules} acts on. */
   boolean isNeeded(CopyRules rules) {
     return switch (rules.deletes()) {
       case IGNORE -> false;
-      case REPORT -> precedesStamps();
-      case APPLY -> precedesStamps() || hasReplacedAnIndex();
+      case REPORT -> destination.precedesStamps();
+      case APPLY -> hasEarlierSource() || hasEarlierDestination();
     };
   }
 
-  private boolean precedesStamps() {
-    return destination.analysisVersion() < FIRST_VERSION_WITH_STAMPS;
+  /** The destination can have got an earlier state of such a source, as from its snapshot. */
+  private boolean hasEarlierSource() {
+    return context.requireIndex(source).precedesStamps();
   }
 
-  /** A live reindex and a restore start the primary terms at the time in epoch milliseconds. */
-  private boolean hasReplacedAnIndex() {
+  private boolean hasEarlierDestination() {
     IndexState index = context.clusterView().getState().getIndex(destination.uuid());
-    return index != null && index.shards().getFirst().primaryTerm() > Integer.MAX_VALUE;
+    return index != null && index.mayHaveUnstampedRecords();
   }
 
   /** Passes on the orphans by ID. {@code recordsById} has the records that the batch copies. */
@@ -78,8 +75,10 @@ record OrphanFinder(JobContext context, IndexUuid source, IndexMetadata destinat
     StoredDocument stored = StoredDocument.fromOperation(copy, false);
     return !copy.isDelete()
         && (stored.findCopy() == null
-            ? precedesStamps()
-            : stored.getStamp().equals(stored.findClientStamp()))
+            ? destination.precedesStamps()
+            : stored.getStamp().equals(stored.findClientStamp())
+                ? hasEarlierDestination()
+                : hasEarlierSource())
         && records.stream().noneMatch(record -> isLive(record.operation(), copy.routing()));
   }
 

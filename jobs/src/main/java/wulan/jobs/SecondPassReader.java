@@ -9,7 +9,6 @@ import wulan.api.job.JobPosition;
 import wulan.api.query.Query;
 import wulan.api.search.HitsRequest;
 import wulan.api.search.SearchBody;
-import wulan.api.write.VersionHistory;
 import wulan.api.write.WriteFilter;
 import wulan.coordinator.search.SearchRequest;
 import wulan.coordinator.search.SearchScope;
@@ -124,13 +123,7 @@ final class SecondPassReader {
         && (operation.isDelete()
             ? operation.seqNo() > stream.startSeqNo() && indexStreams.size() > 1
             : operation.isRecreatedAfter(stream.startSeqNo())
-                && (canSelectChanges() || hasFormerRouting(operation)));
-  }
-
-  /** A move within one shard leaves no tombstone, but only a former routing in its document. */
-  private static boolean hasFormerRouting(Operation document) {
-    VersionHistory history = document.history();
-    return history != null && !history.formerRoutings().isEmpty();
+                && (canSelectChanges() || new SourceRecord(stream, operation).hasFormerRouting()));
   }
 
   /** Neither a rank by {@code sort} nor an undecidable query can be evaluated on one document. */

@@ -1,5 +1,6 @@
 package wulan.jobs;
 
+import wulan.api.write.VersionHistory;
 import wulan.engineapi.store.Operation;
 import wulan.replication.protocol.ScanResponse;
 
@@ -12,6 +13,12 @@ import wulan.replication.protocol.ScanResponse;
 record SourceRecord(DocumentJob.JobStream stream, Operation operation) {
   boolean isDocument() {
     return !operation.isDelete() && !ScanResponse.isHeader(operation);
+  }
+
+  /** A move within one shard leaves no tombstone, but only a former routing in its record. */
+  boolean hasFormerRouting() {
+    VersionHistory history = operation.history();
+    return history != null && !history.formerRoutings().isEmpty();
   }
 
   /** Returns whether the record was written after the start of the job. */

@@ -17,6 +17,7 @@ import wulan.replication.shard.BatchingExecutor;
 import wulan.replication.shard.DiskMonitor;
 import wulan.replication.write.AttemptTable;
 import wulan.replication.write.ImportWindow;
+import wulan.replication.write.SlowScriptQueue;
 import wulan.replication.write.WritePacer;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeIdentity;
@@ -63,7 +64,7 @@ public final class ReplicationContext {
   public final BlockingExecutor writeExecutor;
   public final BlockingExecutor backgroundExecutor;
   public final BlockingExecutor copyExecutor;
-  public final BlockingExecutor scriptExecutor;
+  public final SlowScriptQueue slowScripts;
 
   /** Runs the short tasks of all shards together in the write pool. */
   public final BlockingExecutor batchingExecutor;
@@ -126,7 +127,7 @@ public final class ReplicationContext {
     this.writeExecutor = runtime.getExecutor(NodeRuntime.Pool.WRITE, scheduler);
     this.backgroundExecutor = runtime.getExecutor(NodeRuntime.Pool.BACKGROUND, scheduler);
     this.copyExecutor = runtime.getExecutor(NodeRuntime.Pool.COPY, scheduler);
-    this.scriptExecutor = runtime.getExecutor(NodeRuntime.Pool.SCRIPT, scheduler);
+    this.slowScripts = new SlowScriptQueue(runtime.getExecutor(NodeRuntime.Pool.SCRIPT, scheduler));
     this.batchingExecutor =
         new BatchingExecutor(
             scheduler, runtime.getShortTaskExecutor(NodeRuntime.Pool.WRITE, scheduler));

@@ -11,7 +11,10 @@ import wulan.api.document.SourceFilter;
 import wulan.api.script.Script;
 import wulan.api.write.WriteItem;
 import wulan.replication.protocol.WriteResponse;
+import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime.Pool;
+import wulan.runtime.network.Lane;
+import wulan.state.index.IndexBlock;
 
 /** A slow update script delays only the writes of its own document. A stalled pool prolongs it. */
 class SlowScriptTest extends WriteTestBase {
@@ -120,6 +123,23 @@ class SlowScriptTest extends WriteTestBase {
     assertThat(fixture.awaitReply(first)).isNotInstanceOf(WriteResponse.Completed.class);
     assertThat(awaitResults(retry)).containsExactly("UPDATED 2");
     assertThat(fixture.getDocument("slow")).isEqualTo("a+");
+  }
+
+  @Test
+  void refusesAWriteThatANewStateForbidsBeforeItsScriptHasRun() {
+    var slow = fixture.startWrite(primary, createScripted("slow", LOOP + APPEND));
+    fixture.runForMillis(100);
+
+    long blockNanos = primary.runtime.getLane(Lane.Kind.DATA).scheduler().getNanos();
+    fixture.putIndexSetting(IndexBlock.WRITE.getKey(), true);
+
+    assertThat(fixture.awaitReply(slow))
+        .isInstanceOfSatisfying(
+            WriteResponse.NotExecuted.class,
+            refusal -> assertThat(refusal.failure().status()).isEqualTo(403));
+    assertThat(primary.runtime.getLane(Lane.Kind.DATA).scheduler().getNanos() - blockNanos)
+        .isLessThan(Nanos.ofSeconds(1));
+    assertUpdateMemoryIsReleased();
   }
 
   private void assertUpdateMemoryIsReleased() {

@@ -275,4 +275,23 @@ class ClosedIndexRestoreTest {
   private void corruptManifest() throws IOException {
     Files.writeString(backups.listBlobs("backups", "-manifest-").getFirst(), "corrupt bytes");
   }
+
+  @Test
+  void namesEveryShardThatAPartialSnapshotLacks() {
+    backups.enableAllocation(false);
+    backups.send(
+        200, "PUT", "/vans?wait_for_active_shards=0", "{'settings':{'number_of_shards':3}}");
+
+    JsonNode failures =
+        backups
+            .send(
+                200,
+                "PUT",
+                "/_snapshot/backups/tuesday?wait_for_completion=true",
+                "{'partial':true}")
+            .at("/snapshot/failures");
+
+    assertThat(failures.findValuesAsText("shard_id")).containsExactly("0", "1", "2");
+    assertThat(failures.findValuesAsText("reason")).containsOnly("the shard has no primary");
+  }
 }

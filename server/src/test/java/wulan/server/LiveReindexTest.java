@@ -291,6 +291,24 @@ class LiveReindexTest {
   }
 
   @Test
+  void takesTheDeleteOfAnotherRoutingAfterASwap() {
+    createIndices("merged", 1, "{}");
+    String event = "/%s/_doc/1?version_type=external&routing=%s&version=%d";
+    cluster.sendExpecting(201, "PUT", event.formatted("merged", "a", 2), "{}");
+    swapAlias(200, "merged", "");
+    cluster.sendExpecting(201, "PUT", event.formatted("feed", "b", 6), "{}");
+    cluster.sendExpecting(200, "DELETE", event.formatted("feed", "b", 10), null);
+
+    cluster.sendExpecting(
+        200,
+        "POST",
+        "/_reindex",
+        "{'source':{'index':'feed'},'dest':{'index':'merged','deletes':'apply'}}");
+
+    cluster.sendExpecting(409, "PUT", event.formatted("merged", "b", 6), "{}");
+  }
+
+  @Test
   void copiesNoExpiredTombstone() throws Exception {
     createIndices("expired", 1, "{}");
     cluster.sendExpecting(200, "PUT", "/expired-1/_settings", "{'gc_deletes':'0s'}");

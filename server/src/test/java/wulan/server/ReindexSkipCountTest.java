@@ -53,6 +53,21 @@ class ReindexSkipCountTest {
     assertThat(finishJob(task).path("noops").asInt()).isEqualTo(2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1,false", "1,true", "2,false", "2,true"})
+  void countsASkippedDocumentThatIsThenDeleted(int shardCount, boolean usesVersions)
+      throws Exception {
+    versioned = usesVersions;
+    createIndex(source, shardCount);
+    String routing = LiveReindexTest.findRouting(0);
+    writeListing(1, routing, true);
+    writeListing(2, routing, true);
+    String task = startPausedJob();
+    deleteListing(1, routing);
+
+    assertThat(finishJob(task).path("noops").asInt()).isEqualTo(2);
+  }
+
   @Test
   void leavesADocumentOfTheDestinationUnchanged() throws Exception {
     writeListing(1, "a", true);

@@ -146,6 +146,21 @@ class ReindexUpgradeTest {
     assertThat(listCopiedRoutings("moved")).contains(FIRST_ROUTING);
   }
 
+  /**
+   * The copy of {@code moved} is the state of its source before the move, as a snapshot would be.
+   */
+  @Test
+  void reportsTheFormerRoutingOfAnEarlierSourceInANewDestination() throws IOException {
+    startCluster(MOVED_COPIES);
+    cluster.sendExpecting(200, "PUT", "/fresh", "{'settings':{'number_of_shards':2}}");
+    String body = "{'source':{'index':'%s'},'dest':{'index':'fresh','deletes':'apply'}}";
+    cluster.sendExpecting(200, "POST", "/_reindex", body.formatted("moved-copy"));
+
+    JsonNode response = cluster.sendExpecting(409, "POST", "/_reindex", body.formatted("moved"));
+
+    assertThat(response.path("version_conflicts").asInt()).isOne();
+  }
+
   /** A throttled live reindex of the alias {@code live} has copied two of its three listings. */
   @Test
   void endsALiveReindexOfFormatVersion3WithoutASwap() throws IOException {

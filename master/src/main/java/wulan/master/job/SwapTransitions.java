@@ -13,6 +13,7 @@ import wulan.runtime.IndexUuid;
 import wulan.runtime.Nanos;
 import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
+import wulan.runtime.codec.Feature;
 import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
 import wulan.state.StateBuilder;
@@ -184,7 +185,11 @@ final class SwapTransitions {
             source.metadata().withSwap(new IndexSwap(jobId, Phase.FOLLOWED, version, minTerm))));
     builder.applyChange(
         new StateChange.PutIndex(
-            destination.withSwap(new IndexSwap(jobId, Phase.FILLING, version, minTerm))));
+            destination
+                .withSwap(new IndexSwap(jobId, Phase.FILLING, version, minTerm))
+                .withOnlyStampedRecords(
+                    Feature.STAMPED_INDICES.isEnabled(state.formatVersion())
+                        && !source.mayHaveUnstampedRecords())));
   }
 
   /**

@@ -70,7 +70,8 @@ final class IndexSettingsUpdate {
         IndexSwap.hasPhase(metadata, IndexSwap.Phase.REPLACED)
                 && !IndexBlock.setsWriteBlock(updated)
             ? null
-            : metadata.swap());
+            : metadata.swap(),
+        metadata.hasOnlyStampedRecords());
   }
 
   /**

@@ -16,6 +16,7 @@ import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.Problems;
 import wulan.runtime.WulanException;
+import wulan.runtime.codec.Feature;
 import wulan.state.ClusterState;
 import wulan.state.MasterRequest;
 import wulan.state.StateBuilder;
@@ -148,7 +149,9 @@ public final class MetadataComponent implements MasterComponent {
             Objects.requireNonNullElse(mapping, Mapping.EMPTY),
             aliases,
             // Every node must know the version, and a rollback must remain possible.
-            Math.min(state.getEncodingVersion(), IndexMetadata.LATEST_ANALYSIS_VERSION));
+            Math.min(state.getEncodingVersion(), IndexMetadata.LATEST_ANALYSIS_VERSION),
+            null,
+            Feature.STAMPED_INDICES.isEnabled(state.formatVersion()));
     problems.runCheck(() -> IndexSettings.checkRequiredCopyCount(metadata.settings()));
 
     IndexValidation.validateNewIndex(validator, metadata, problems);

@@ -52,6 +52,9 @@ final class SkipLedger {
       throws IOException {
     WriteItem.Merged copy = (WriteItem.Merged) item.condition();
     boolean hasDocument = item.action() instanceof WriteItem.Index;
+    if (!hasDocument && !copy.moved() && !copy.duplicate()) {
+      return; // A document that was only deleted keeps its one count.
+    }
     for (WriteItem.RoutingDelete delete : copy.deletes()) {
       if (delete.sourceSeqNo() >= 0
           && !(hasDocument && Objects.equals(delete.routing(), copy.sourceRouting()))) {

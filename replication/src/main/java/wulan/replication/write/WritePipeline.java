@@ -105,8 +105,13 @@ public final class WritePipeline {
     scheduler.setPaused(newPaused);
   }
 
-  /** Resumes the queued writes if the new state has ended {@link IndexSwap#holdsWrites}. */
+  /**
+   * Resumes the queued writes if the new state has ended {@link IndexSwap#holdsWrites}. A write
+   * that the state refuses stops waiting for its script, so it is answered before its index is
+   * deleted.
+   */
   public void handleNewState() {
+    scheduler.resumeWrites(write -> guard.findRefusal(write) != null);
     scheduler.startNextBatch();
   }
 
@@ -404,14 +409,14 @@ public final class WritePipeline {
 
   private Cancellable startSlowScript(PendingWrite write, SlowScript script, Runnable resume) {
     locks.acquireLock(write, script);
-    context.scriptExecutor.submitTask(
+    context.slowScripts.submitScript(
+        group.shardId.index(),
         () -> {
           if (write.slowScript == script) { // Otherwise the write has ended in the pool's queue.
             script.computeResult();
           }
-          return Unit.INSTANCE;
         },
-        Callback.createCallback(_ -> resume.run(), _ -> resume.run()));
+        resume);
     return () -> {};
   }
 

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import wulan.replication.ReplicationContext;
 import wulan.replication.group.ReplicationGroup;
@@ -131,6 +132,14 @@ final class WriteScheduler {
             subscriber.apply(() -> context.scheduler.executeTask(resume)),
             context.scheduler.scheduleTask(
                 write.call.lastPartNanos - context.scheduler.getNanos(), resume)));
+  }
+
+  /** Returns the suspended writes that {@code selector} accepts to their queues. */
+  void resumeWrites(Predicate<PendingWrite> selector) {
+    for (PendingWrite write : suspendedWrites.keySet().stream().filter(selector).toList()) {
+      removeSuspendedWrite(write);
+      continueWrite(write);
+    }
   }
 
   private boolean removeSuspendedWrite(PendingWrite write) {

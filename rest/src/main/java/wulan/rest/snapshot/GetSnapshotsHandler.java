@@ -109,13 +109,15 @@ record GetSnapshotsHandler(AdminContext context, SnapshotService service) implem
       if (result.reason() != null) {
         json.put("reason", result.reason());
       }
+      String reason = "";
       for (SnapshotEntry.ShardFailure failure : result.failures()) {
+        reason = failure.reason().isEmpty() ? reason : failure.reason();
         failures
             .addObject()
             .put("index", requireNonNull(entry.findIndex(failure.shardId().index())).name())
             .put("index_uuid", failure.shardId().index().toString())
             .put("shard_id", failure.shardId().number())
-            .put("reason", failure.reason())
+            .put("reason", reason)
             .put("status", "INTERNAL_SERVER_ERROR");
       }
     }

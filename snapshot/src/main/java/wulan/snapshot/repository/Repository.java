@@ -121,14 +121,15 @@ public record Repository(RepositoryDefinition definition, BlobStore store, int f
       List<ShardId> shardIds = run.listShardIds(member.getKey());
       List<ShardOutcome> shards =
           shardIds.stream().map(id -> requireNonNull(outcomes.get(id))).toList();
-      shardIds.stream()
-          .filter(id -> shards.get(id.number()).isFailed())
-          .limit(1)
-          .forEach(
-              id ->
-                  failures.add(
-                      new SnapshotEntry.ShardFailure(
-                          id, requireNonNull(shards.get(id.number()).failure()))));
+      String previousReason = null;
+      for (ShardId id : shardIds) {
+        String reason = shards.get(id.number()).failure();
+        if (reason != null) {
+          failures.add(
+              new SnapshotEntry.ShardFailure(id, reason.equals(previousReason) ? "" : reason));
+          previousReason = reason;
+        }
+      }
       IndexState index = state.getIndex(member.getKey());
       writeIndex(
           contentName,

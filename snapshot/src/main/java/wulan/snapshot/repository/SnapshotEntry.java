@@ -53,7 +53,8 @@ public record SnapshotEntry(
    *
    * @param contentName starts the names of its index and global blobs; null if it failed
    * @param reason why it failed, or null
-   * @param failures the first failed shard of each index that has one
+   * @param failures each failed shard; an empty reason repeats the one before it. Releases up to
+   *     0.4.0 stored only the first of each index
    */
   public record Result(
       long endMillis,

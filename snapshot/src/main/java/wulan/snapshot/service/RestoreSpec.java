@@ -139,7 +139,9 @@ public record RestoreSpec(
         new Settings(settings),
         stored.mapping(),
         aliases,
-        stored.analysisVersion());
+        stored.analysisVersion(),
+        null,
+        stored.hasOnlyStampedRecords());
   }
 
   private WulanException createFailure(Repository repository, String reason) {

@@ -15,6 +15,8 @@ import wulan.state.settings.Settings;
  * @param analysisVersion the rules by which values become tokens and dates. An index keeps the
  *     version that it was created with, so that its queries agree with all of its indexed terms
  * @param swap the index's part in a live reindex, or null
+ * @param hasOnlyStampedRecords whether no live reindex can have given the index a record of format
+ *     version 3. False if that is unknown
  */
 public record IndexMetadata(
     IndexUuid uuid,
@@ -25,12 +27,15 @@ public record IndexMetadata(
     Mapping mapping,
     SortedMap<String, Alias> aliases,
     @Since(value = 2, defaultValue = "1") int analysisVersion,
-    @Since(2) @Nullable IndexSwap swap) {
+    @Since(2) @Nullable IndexSwap swap,
+    @Since(5) boolean hasOnlyStampedRecords) {
   /**
    * Version n needs format version n. In version 1, the {@code unique} filter leaves position gaps.
    * docs/reference/earlier-releases.md lists what version 3 changes.
    */
   public static final int LATEST_ANALYSIS_VERSION = 4;
+
+  private static final int FIRST_VERSION_WITH_STAMPS = 4;
 
   /** Defines a new index. */
   public IndexMetadata(
@@ -54,12 +59,45 @@ public record IndexMetadata(
       Mapping mapping,
       SortedMap<String, Alias> aliases,
       int analysisVersion) {
-    this(uuid, name, shardCount, replicaCount, settings, mapping, aliases, analysisVersion, null);
+    this(
+        uuid,
+        name,
+        shardCount,
+        replicaCount,
+        settings,
+        mapping,
+        aliases,
+        analysisVersion,
+        null,
+        false);
   }
 
   public IndexMetadata withSwap(@Nullable IndexSwap newSwap) {
     return new IndexMetadata(
-        uuid, name, shardCount, replicaCount, settings, mapping, aliases, analysisVersion, newSwap);
+        uuid,
+        name,
+        shardCount,
+        replicaCount,
+        settings,
+        mapping,
+        aliases,
+        analysisVersion,
+        newSwap,
+        hasOnlyStampedRecords);
+  }
+
+  public IndexMetadata withOnlyStampedRecords(boolean isKnown) {
+    return new IndexMetadata(
+        uuid,
+        name,
+        shardCount,
+        replicaCount,
+        settings,
+        mapping,
+        aliases,
+        analysisVersion,
+        swap,
+        isKnown);
   }
 
   public IndexMetadata withBlock(IndexBlock block) {
@@ -72,38 +110,89 @@ public record IndexMetadata(
         mapping,
         aliases,
         analysisVersion,
-        swap);
+        swap,
+        hasOnlyStampedRecords);
   }
 
   /** {@code newSettings} must have the same numbers of shards and replicas. */
   public IndexMetadata withSettings(Settings newSettings) {
     return new IndexMetadata(
-        uuid, name, shardCount, replicaCount, newSettings, mapping, aliases, analysisVersion, swap);
+        uuid,
+        name,
+        shardCount,
+        replicaCount,
+        newSettings,
+        mapping,
+        aliases,
+        analysisVersion,
+        swap,
+        hasOnlyStampedRecords);
   }
 
   public IndexMetadata withReplicaCount(int count) {
     Settings newSettings = settings.withSetting(IndexSettings.REPLICA_COUNT.key(), count);
     return new IndexMetadata(
-        uuid, name, shardCount, count, newSettings, mapping, aliases, analysisVersion, swap);
+        uuid,
+        name,
+        shardCount,
+        count,
+        newSettings,
+        mapping,
+        aliases,
+        analysisVersion,
+        swap,
+        hasOnlyStampedRecords);
   }
 
   public IndexMetadata withName(String newName) {
     return new IndexMetadata(
-        uuid, newName, shardCount, replicaCount, settings, mapping, aliases, analysisVersion, swap);
+        uuid,
+        newName,
+        shardCount,
+        replicaCount,
+        settings,
+        mapping,
+        aliases,
+        analysisVersion,
+        swap,
+        hasOnlyStampedRecords);
   }
 
   public IndexMetadata withMapping(Mapping newMapping) {
     return new IndexMetadata(
-        uuid, name, shardCount, replicaCount, settings, newMapping, aliases, analysisVersion, swap);
+        uuid,
+        name,
+        shardCount,
+        replicaCount,
+        settings,
+        newMapping,
+        aliases,
+        analysisVersion,
+        swap,
+        hasOnlyStampedRecords);
   }
 
   public IndexMetadata withAliases(SortedMap<String, Alias> newAliases) {
     return new IndexMetadata(
-        uuid, name, shardCount, replicaCount, settings, mapping, newAliases, analysisVersion, swap);
+        uuid,
+        name,
+        shardCount,
+        replicaCount,
+        settings,
+        mapping,
+        newAliases,
+        analysisVersion,
+        swap,
+        hasOnlyStampedRecords);
   }
 
   /** Returns how many shard copies the index should have. */
   public int getCopyCount() {
     return shardCount * (1 + replicaCount);
+  }
+
+  /** An index has the analysis version of the format version in which it was created. */
+  public boolean precedesStamps() {
+    return analysisVersion < FIRST_VERSION_WITH_STAMPS;
   }
 }

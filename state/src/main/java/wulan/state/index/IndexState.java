@@ -29,4 +29,14 @@ public record IndexState(
   public long findMaxPrimaryTerm() {
     return shards.stream().mapToLong(ShardRouting::primaryTerm).max().orElseThrow();
   }
+
+  /**
+   * Returns whether the index can have records of format version 3, which list no former routing. A
+   * live reindex and a restore start the primary terms at the time in epoch milliseconds.
+   */
+  public boolean mayHaveUnstampedRecords() {
+    return metadata.precedesStamps()
+        || (!metadata.hasOnlyStampedRecords()
+            && shards.getFirst().primaryTerm() > Integer.MAX_VALUE);
+  }
 }

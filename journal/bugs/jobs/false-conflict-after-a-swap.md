@@ -1,0 +1,11 @@
+# After a live reindex, `deletes: apply` had a false conflict (R108)
+
+**Found by** an independent test of 0.4.0. The job ended with a 409 about format version 3, and dropped a tombstone. No node had run an earlier release.
+
+**Cause.** Every index that a live reindex had filled was taken for one with records of format version 3.
+
+**Fix.** An index states that it has none. A new index does, and a live reindex passes that on from its source.
+
+**Cost.** An index that release 0.4.0 has filled by a live reindex keeps the earlier rule, because nothing records its origin.
+
+**Test.** `LiveReindexTest.takesTheDeleteOfAnotherRoutingAfterASwap`.
