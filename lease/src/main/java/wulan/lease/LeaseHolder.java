@@ -95,6 +95,11 @@ public final class LeaseHolder {
         fallbackAddresses);
   }
 
+  /** Makes the next round ask the witnesses too, whose replies show which versions they have. */
+  public void askWitnessesInNextRound() {
+    nextKeepaliveNanos = 0;
+  }
+
   /** Returns whether no majority of the voters has answered {@code round} or a later one. */
   public boolean needsFallback(Round round) {
     return !hasVoterQuorum(round.request().sentNanos());

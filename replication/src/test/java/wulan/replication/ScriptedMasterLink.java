@@ -105,6 +105,11 @@ final class ScriptedMasterLink implements ClusterView, MasterClient {
   }
 
   @Override
+  public boolean hasResponsiveMaster() {
+    return true;
+  }
+
+  @Override
   public void submitRequest(
       MasterRequest request,
       Completion completion,

@@ -35,6 +35,7 @@ import wulan.simulator.cluster.ClusterShape;
 import wulan.simulator.cluster.NodeProcess;
 import wulan.simulator.cluster.SimulatedCluster;
 import wulan.simulator.cluster.SimulatedNode;
+import wulan.simulator.fault.MessageKinds;
 import wulan.simulator.fault.NodeSupervisor;
 import wulan.simulator.history.ClientHistory;
 import wulan.state.ClusterState;
@@ -44,6 +45,7 @@ import wulan.state.index.IndexState;
 import wulan.state.node.RetainedFiles;
 import wulan.state.settings.ClusterSettings;
 import wulan.state.shard.AcceptDataLossRequest;
+import wulan.state.shard.HandOverRequest;
 import wulan.state.shard.ShardCopy;
 import wulan.state.shard.ShardRouting;
 
@@ -60,6 +62,12 @@ final class CheckedCluster {
 
   /** Longer than the recovery of a shard that needs no operator. */
   private static final long OPERATOR_DELAY_NANOS = Nanos.ofSeconds(45);
+
+  /** Longer than a commit and its publication. */
+  private static final long PUBLICATION_NANOS = Nanos.ofMillis(300);
+
+  /** Longer than a state version needs to reach every node without a master. */
+  private static final long SPREAD_TIMEOUT_NANOS = Nanos.ofSeconds(2);
 
   private static final long DISCARD_INTERVAL_NANOS = Nanos.ofSeconds(10);
 
@@ -180,6 +188,64 @@ final class CheckedCluster {
     Runnable restart = supervisor.holdNode(node);
     node.getMachine().losePower();
     simulation.runFor(FAILOVER_TIMEOUT_NANOS);
+    probeReplicatedIndices(indices);
+    restart.run();
+  }
+
+  /**
+   * After {@link #verifyGuarantees}: checks that replicated indices serve after all masters, which
+   * must be dedicated, have failed before {@code laggingNodes} got a hand-over of each primary.
+   */
+  void verifyAvailabilityAfterPartialPublication(
+      List<SimulatedNode> laggingNodes, List<IndexMetadata> indices) {
+    waitUntilGreen(shardId -> !checker.getDamage().getRolledBackShards().contains(shardId));
+    List<List<ShardCopy>> copies = listCopiesOfEachShard();
+    simulation.runFor(SPREAD_TIMEOUT_NANOS);
+    Cancellable filter =
+        simulation
+            .getNetwork()
+            .addFilter(
+                (_, destination, message) ->
+                    !(MessageKinds.carriesState(message)
+                        && laggingNodes.contains(cluster.getNode(destination))));
+    handOverPrimaries();
+    simulation.runFor(PUBLICATION_NANOS);
+    List<Runnable> restarts = cluster.listMasters().stream().map(supervisor::holdNode).toList();
+    cluster.listMasters().forEach(master -> master.getMachine().losePower());
+    filter.cancelTask();
+    simulation.runFor(SPREAD_TIMEOUT_NANOS);
+    // After the removal of a copy, as by a move, writes wait until a master has confirmed it.
+    if (copies.equals(listCopiesOfEachShard())) {
+      history.countEvent("checks after a partial publication");
+      probeReplicatedIndices(indices);
+    }
+    restarts.forEach(Runnable::run);
+  }
+
+  private List<List<ShardCopy>> listCopiesOfEachShard() {
+    return checker.getLatestState().indices().values().stream()
+        .flatMap(index -> index.shards().stream())
+        .map(ShardRouting::copies)
+        .toList();
+  }
+
+  private void handOverPrimaries() {
+    ClusterState state = checker.getLatestState();
+    for (ShardId shardId : state.listShardIds()) {
+      ShardRouting routing = requireNonNull(state.getShard(shardId));
+      ShardCopy primary = routing.findActivePrimary(state);
+      List<ShardCopy> replicas =
+          routing.listActiveCopies(state).stream().filter(copy -> !copy.equals(primary)).toList();
+      if (primary != null && !replicas.isEmpty()) {
+        admin.submitRequest(
+            cluster.getNode(requireNonNull(state.getNode(primary.nodeId())).getAddress()).getProcess(),
+            new HandOverRequest(shardId, routing.primaryTerm(), replicas.getFirst().allocationId()),
+            _ -> {});
+      }
+    }
+  }
+
+  private void probeReplicatedIndices(List<IndexMetadata> indices) {
     for (IndexMetadata index : indices) {
       if (requireNonNull(checker.getLatestState().getIndex(index.uuid())).metadata().replicaCount()
           > 0) {
@@ -187,7 +253,6 @@ final class CheckedCluster {
       }
     }
     checker.checkHistory(history);
-    restart.run();
   }
 
   /**

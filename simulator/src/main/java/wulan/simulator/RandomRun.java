@@ -124,6 +124,11 @@ final class RandomRun {
         && !(lostNode.isMasterEligible() && cluster.getShape().masterCount() == 1)) {
       checked.verifyAvailabilityWithout(lostNode, workload.listIndices());
     }
+    if (!cluster.getShape().mastersHoldData() && random.nextInt(4) == 0) {
+      checked.verifyAvailabilityAfterPartialPublication(
+          cluster.listDataNodes().stream().filter(_ -> random.nextBoolean()).toList(),
+          workload.listIndices());
+    }
     faults.listMessageKinds().forEach(kind -> checked.history.countEvent("runs that sent " + kind));
     checked
         .checker

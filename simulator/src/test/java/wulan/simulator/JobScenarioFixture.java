@@ -92,7 +92,7 @@ abstract class JobScenarioFixture {
             (_, destination, message) ->
                 destination.equals(receiver.getIdentity().address())
                     ? hasKind(message, "GetResponse") || message instanceof LeaseReply
-                    : !(message instanceof Publication
+                    : !(MessageKinds.carriesState(message)
                         && checked.cluster.getNode(destination).isMasterEligible()
                         && simulation.getNanos() < endNanos));
   }

@@ -24,6 +24,7 @@ import wulan.simulator.cluster.ClusterShape;
 import wulan.simulator.cluster.NodeProcess;
 import wulan.simulator.cluster.SimulatedCluster;
 import wulan.simulator.cluster.SimulatedNode;
+import wulan.simulator.fault.MessageKinds;
 import wulan.simulator.history.SearchCall;
 import wulan.simulator.history.WriteCall;
 import wulan.state.ClusterState;
@@ -136,7 +137,7 @@ final class LeaseFixture {
     List<NodeAddress> addresses = listAddresses(nodes);
     return addFilter(
         (_, destination, message) ->
-            !(message instanceof Publication && addresses.contains(destination)));
+            !(MessageKinds.carriesState(message) && addresses.contains(destination)));
   }
 
   Cancellable addFilter(SimulatedNetwork.Filter filter) {

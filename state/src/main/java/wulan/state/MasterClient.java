@@ -25,6 +25,12 @@ public interface MasterClient {
   }
 
   /**
+   * Returns whether a master has answered this node's heartbeat in the last 0.6 s. A request that
+   * is submitted otherwise is likely to wait for an election.
+   */
+  boolean hasResponsiveMaster();
+
+  /**
    * Submits {@code request}. On success, the callback gets an applied state at or past the version
    * that holds the outcome. A handler's refusal is passed on after that version is applied too. A
    * timeout is a 503, and leaves the outcome unknown. The request takes effect at most once, and

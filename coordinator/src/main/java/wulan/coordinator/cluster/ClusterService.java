@@ -60,16 +60,15 @@ public final class ClusterService {
     MasterAddresses masterAddresses;
     try {
       membership = new MembershipFile(runtime);
-      applier = new StateApplier(runtime, membership, view);
+      applier = new StateApplier(runtime, membership, view, this::hasResponsiveMaster);
       masterAddresses = new MasterAddresses(masters, applier::getState);
       MarkStore.registerHandlers(runtime, masterAddresses::refusesProcess);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
     MasterCaller caller = new MasterCaller(runtime, applier::getState);
-
-    leaseService = new LeaseService(runtime, applier, view);
-    masterClient = new RetryingMasterClient(runtime, caller, view);
+    leaseService = new LeaseService(runtime, applier, view, this::hasResponsiveMaster);
+    masterClient = new RetryingMasterClient(runtime, caller, view, this::hasResponsiveMaster);
     heartbeatClient =
         new HeartbeatClient(
             runtime, localNode, clusterName, masterAddresses, membership, applier, caller);
@@ -120,9 +119,13 @@ public final class ClusterService {
         });
   }
 
+  private boolean hasResponsiveMaster() {
+    return heartbeatClient.hasResponsiveMaster();
+  }
+
   /** One timer starts lease rounds and heartbeats, so that both share a frame to the master. */
   private void handleTick(DelayMonitor monitor) {
-    leaseService.startRound();
+    leaseService.handleTick();
     long nowNanos = controlLoop.getNanos();
     if (nowNanos - heartbeatNanos >= Heartbeat.INTERVAL_NANOS) {
       heartbeatNanos = nowNanos;

@@ -99,6 +99,13 @@ final class HeartbeatClient {
     return contact;
   }
 
+  /** Returns whether a master has answered the last heartbeat that is due. Thread-safe. */
+  boolean hasResponsiveMaster() {
+    Contact current = contact;
+    return current != null
+        && lane.scheduler().getNanos() - current.receivedNanos() <= SEARCH_AFTER_NANOS;
+  }
+
   /**
    * Returns why the latest master has not let this node join, or null. Callable from any thread.
    */

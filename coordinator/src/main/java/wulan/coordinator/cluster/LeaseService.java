@@ -1,6 +1,7 @@
 package wulan.coordinator.cluster;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wulan.lease.LeaseHolder;
@@ -12,6 +13,9 @@ import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.network.Lane;
 import wulan.runtime.network.NodeAddress;
+import wulan.state.ClusterState;
+import wulan.state.StateLineage;
+import wulan.state.lease.Grantor;
 
 /**
  * Connects this node's {@link LeaseHolder} and grantor to the network and the clock. Control loop
@@ -19,9 +23,12 @@ import wulan.runtime.network.NodeAddress;
  */
 final class LeaseService {
   private final Lane lane;
+  private final NodeIdentity identity;
   private final StateApplier applier;
   private final LeasedClusterView view;
   private final LeaseHolder holder;
+  private final PeerStateFetcher peerFetcher = new PeerStateFetcher();
+  private final BooleanSupplier hasMaster;
   private volatile Consumer<NodeIdentity> requestListener = _ -> {};
 
   /** The latest round, or null while this process can obtain no lease. */
@@ -30,11 +37,14 @@ final class LeaseService {
   private @Nullable Cancellable fallbackTimer;
   private boolean fetchScheduled;
 
-  LeaseService(NodeRuntime runtime, StateApplier applier, LeasedClusterView view) {
+  LeaseService(
+      NodeRuntime runtime, StateApplier applier, LeasedClusterView view, BooleanSupplier hasMaster) {
+    this.hasMaster = hasMaster;
     this.lane = runtime.getLane(Lane.Kind.CONTROL);
     this.applier = applier;
     this.view = view;
-    this.holder = new LeaseHolder(runtime.getIdentity());
+    this.identity = runtime.getIdentity();
+    this.holder = new LeaseHolder(identity);
     lane.network().registerHandler(LeaseRequest.class, this::handleRequest);
     lane.network().registerHandler(LeaseReply.class, this::handleReply);
   }
@@ -44,8 +54,38 @@ final class LeaseService {
     requestListener = listener;
   }
 
-  /** Starts a round. Call it every {@link LeaseTimeouts#RENEWAL_INTERVAL_NANOS}. */
-  void startRound() {
+  /** Call it every {@link LeaseTimeouts#RENEWAL_INTERVAL_NANOS}. */
+  void handleTick() {
+    NodeAddress source =
+        peerFetcher.selectSource(
+            applier.getState().version(), hasMaster.getAsBoolean(), lane.scheduler().getNanos());
+    if (source != null) {
+      applier.fetchFromPeer(source);
+      // The connection to the only voter can be the stalled one.
+      holder.askWitnessesInNextRound();
+    }
+    startRound();
+    if (round == null && !view.isSurrendered() && !hasMaster.getAsBoolean()) {
+      exchangePositions();
+    }
+  }
+
+  /**
+   * Lets a process that is offline in its state learn of its join, or pass on its offline mark. A
+   * reply to a send time of 0 gives no lease.
+   */
+  private void exchangePositions() {
+    ClusterState state = view.getState();
+    sendRequest(
+        new LeaseRequest(state.clusterUuid(), 0, state.lineage().position()),
+        state.grantors().groups().stream()
+            .flatMap(group -> group.members().stream())
+            .map(Grantor::address)
+            .distinct()
+            .toList());
+  }
+
+  private void startRound() {
     cancelFallback();
     LeaseHolder.Round started =
         view.isSurrendered()
@@ -88,6 +128,7 @@ final class LeaseService {
         view.isSurrendered() ? null : applier.getGrantor().handleRequest(sender, request);
     if (reply != null) {
       requestListener.accept(sender);
+      recordPosition(sender, request.position());
       if (lane.network().isWritable(sender.address())) {
         lane.network().sendMessage(sender.address(), reply);
       }
@@ -95,6 +136,7 @@ final class LeaseService {
   }
 
   private void handleReply(NodeIdentity sender, LeaseReply reply) {
+    recordPosition(sender, reply.position());
     holder.handleReply(sender, reply, view.getVisibleState());
     view.extendLease(holder.getExpiryNanos());
     if (fallbackTimer != null && round != null && !holder.needsFallback(round)) {
@@ -104,6 +146,18 @@ final class LeaseService {
     if (reply.requiredVersion() > applier.getState().version() && !fetchScheduled) {
       fetchScheduled = true;
       lane.scheduler().scheduleTask(LeaseTimeouts.FALLBACK_DELAY_NANOS, this::fetchDeltas);
+    }
+  }
+
+  private void recordPosition(NodeIdentity sender, StateLineage.Position position) {
+    // A process gets its first state from a master, which checks the position on its disk.
+    if (view.getState().version() > 0 && !sender.equals(identity)) {
+      peerFetcher.recordPosition(
+          sender.address(),
+          position,
+          applier.getState(),
+          hasMaster.getAsBoolean(),
+          lane.scheduler().getNanos());
     }
   }
 

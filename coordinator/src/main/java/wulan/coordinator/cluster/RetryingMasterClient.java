@@ -1,5 +1,6 @@
 package wulan.coordinator.cluster;
 
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import wulan.master.protocol.MasterCalls;
 import wulan.runtime.Callback;
@@ -23,12 +24,20 @@ final class RetryingMasterClient implements MasterClient {
   private final Scheduler stateLoop;
   private final MasterCaller caller;
   private final ClusterView view;
+  private final BooleanSupplier hasMaster;
 
-  RetryingMasterClient(NodeRuntime runtime, MasterCaller caller, ClusterView view) {
+  RetryingMasterClient(
+      NodeRuntime runtime, MasterCaller caller, ClusterView view, BooleanSupplier hasMaster) {
+    this.hasMaster = hasMaster;
     this.dataLoop = runtime.getLane(Lane.Kind.DATA).scheduler();
     this.stateLoop = runtime.getLane(Lane.Kind.STATE).scheduler();
     this.caller = caller;
     this.view = view;
+  }
+
+  @Override
+  public boolean hasResponsiveMaster() {
+    return hasMaster.getAsBoolean();
   }
 
   @Override

@@ -2,6 +2,7 @@ package wulan.coordinator.cluster;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wulan.lease.LeaseGrantor;
@@ -24,13 +25,16 @@ import wulan.state.ClusterState;
 import wulan.state.StateChange;
 import wulan.state.StateDelta;
 import wulan.state.StateLineage;
+import wulan.state.node.NodeInfo;
 
 /**
  * Applies committed deltas in version order, whoever sends them, and hands each state to the data
- * loop. Stops the node if a delta does not continue its hash chain. State loop only, unless noted.
+ * loop. Stops the node if a published delta does not continue its hash chain. State loop only, unless noted.
  */
 final class StateApplier {
   private static final long RELAY_TIMEOUT_NANOS = Nanos.ofMillis(200);
+
+  private static final long PEER_FETCH_TIMEOUT_NANOS = Nanos.ofSeconds(3);
 
   /** Each byte extends {@link #RELAY_TIMEOUT_NANOS} by this, for a rate of 20 MB/s. */
   private static final long RELAY_NANOS_PER_BYTE = 50;
@@ -53,6 +57,7 @@ final class StateApplier {
   private final MembershipFile membership;
   private final AppliedPositionFile appliedPosition;
   private final LeasedClusterView view;
+  private final BooleanSupplier hasMaster;
   private final SnapshotFetcher snapshotFetcher;
   private final DeltaHistory history = new DeltaHistory(DeltaHistory.NODE_HISTORY_BYTES);
   private final SendBudget fetchBudget =
@@ -63,8 +68,10 @@ final class StateApplier {
   private volatile LeaseGrantor grantor;
   private volatile Counters counters = new Counters(0, 0, 0);
 
-  StateApplier(NodeRuntime runtime, MembershipFile membership, LeasedClusterView view)
+  StateApplier(
+      NodeRuntime runtime, MembershipFile membership, LeasedClusterView view, BooleanSupplier hasMaster)
       throws IOException {
+    this.hasMaster = hasMaster;
     appliedPosition = new AppliedPositionFile(runtime);
     this.runtime = runtime;
     this.membership = membership;
@@ -79,9 +86,7 @@ final class StateApplier {
         .registerHandler(
             Publication.RelayFetch.class,
             (_, fetch, reply) ->
-                reply.onSuccess(
-                    new Publication.RelayFetch.Response(
-                        listDeltas(fetch.clusterUuid(), fetch.version()))));
+                reply.onSuccess(new Publication.RelayFetch.Response(handleRelayFetch(fetch))));
     MessageTypes.registerTypes(Publication.RelayFailure.class);
     // A node answers a grantor's publication as it answers the master's.
     MessageTypes.registerTypes(Publication.Applied.class);
@@ -129,17 +134,56 @@ final class StateApplier {
                     .sendMessage(source, new FetchDeltas(state.clusterUuid(), state.version())));
   }
 
+  /**
+   * Applies the newer deltas of {@code peer}, unless they belong to another history, as after a
+   * restore of the masters. Only the node with the higher version could know that beforehand.
+   * Callable from any thread.
+   */
+  void fetchFromPeer(NodeAddress peer) {
+    lane.scheduler()
+        .executeTask(
+            () -> {
+              long version = state.version();
+              lane.rpc()
+                  .callNode(
+                      peer,
+                      new Publication.RelayFetch(state.clusterUuid(), version),
+                      PEER_FETCH_TIMEOUT_NANOS,
+                      Callback.createCallback(
+                          response -> {
+                            var _ = tryApplyDeltas(version + 1, response.deltas());
+                            runAfterDataLoop(progressListener);
+                          },
+                          _ -> {}));
+            });
+  }
+
   private List<byte[]> listDeltas(long clusterUuid, long afterVersion) {
     return clusterUuid == state.clusterUuid() ? history.listDeltasAfter(afterVersion) : List.of();
   }
 
-  /** A node whose fetch exceeds the budget repeats it in its next round of lease requests. */
-  private void handleFetch(NodeIdentity sender, FetchDeltas fetch) {
+  /** Returns none beyond the budget. The node then repeats its fetch. */
+  private List<byte[]> listDeltasWithinBudget(long clusterUuid, long afterVersion) {
     long nowNanos = lane.scheduler().getNanos();
-    List<byte[]> deltas = listDeltas(fetch.clusterUuid(), fetch.version());
-    if (!deltas.isEmpty()
-        && (!Publication.isLargeCluster(state) || fetchBudget.computeDelayNanos(nowNanos) == 0)) {
-      fetchBudget.recordBytes(DeltaHistory.sumBytes(deltas), nowNanos);
+    if (Publication.isLargeCluster(state) && fetchBudget.computeDelayNanos(nowNanos) > 0) {
+      return List.of();
+    }
+    List<byte[]> deltas = listDeltas(clusterUuid, afterVersion);
+    fetchBudget.recordBytes(DeltaHistory.sumBytes(deltas), nowNanos);
+    return deltas;
+  }
+
+  /** The elected master limits the load of its relays itself, and those are never masters. */
+  private List<byte[]> handleRelayFetch(Publication.RelayFetch fetch) {
+    NodeInfo localNode = state.findProcess(runtime.getIdentity());
+    return localNode != null && !localNode.masterEligible() && hasMaster.getAsBoolean()
+        ? listDeltas(fetch.clusterUuid(), fetch.version())
+        : listDeltasWithinBudget(fetch.clusterUuid(), fetch.version());
+  }
+
+  private void handleFetch(NodeIdentity sender, FetchDeltas fetch) {
+    List<byte[]> deltas = listDeltasWithinBudget(fetch.clusterUuid(), fetch.version());
+    if (!deltas.isEmpty()) {
       lane.network()
           .sendMessage(
               sender.address(),
@@ -189,23 +233,29 @@ final class StateApplier {
   }
 
   private void applyDeltas(Publication.Deltas deltas) {
-    for (long index = state.version() + 1 - deltas.firstVersion();
-        index >= 0 && index < deltas.deltas().size();
+    if (!tryApplyDeltas(deltas.firstVersion(), deltas.deltas())) {
+      runtime.haltNode(
+          "delta " + (state.version() + 1) + " does not continue this node's cluster state");
+    }
+  }
+
+  /** Returns false at the first delta that does not continue the hash chain. */
+  private boolean tryApplyDeltas(long firstVersion, List<byte[]> deltas) {
+    for (long index = state.version() + 1 - firstVersion;
+        index >= 0 && index < deltas.size();
         index++) {
       long startNanos = lane.scheduler().getNanos();
-      byte[] bytes = deltas.deltas().get((int) index);
+      byte[] bytes = deltas.get((int) index);
       byte[] encodedDelta = DeltaCodec.decompressDelta(bytes);
       StateDelta delta;
       try {
         delta = StateDelta.decodeDelta(encodedDelta);
       } catch (UnsupportedFormatException exception) {
         runtime.haltNode(exception.toString());
-        return;
+        break;
       }
       if (delta.previousHash() != state.hash()) {
-        runtime.haltNode(
-            "delta " + delta.version() + " does not continue this node's cluster state");
-        return;
+        return false;
       }
       setState(state.applyDelta(delta, encodedDelta), delta.changes());
       history.addDelta(delta.version(), bytes);
@@ -216,6 +266,7 @@ final class StateApplier {
               previous.applyNanos() + lane.scheduler().getNanos() - startNanos,
               previous.snapshotCount());
     }
+    return true;
   }
 
   private void applySnapshot(ClusterState snapshot) {
@@ -247,15 +298,15 @@ final class StateApplier {
 
   /** Answers after the data loop has caught up, which also bounds what is queued for that loop. */
   private void acknowledgePublication(NodeIdentity sender) {
-    dataLoop.executeTask(
-        () ->
-            lane.scheduler()
-                .executeTask(
-                    () -> {
-                      lane.network()
-                          .sendMessage(
-                              sender.address(), new Publication.Applied(getVisibleVersion()));
-                      progressListener.run();
-                    }));
+    runAfterDataLoop(
+        () -> {
+          lane.network().sendMessage(sender.address(), new Publication.Applied(getVisibleVersion()));
+          progressListener.run();
+        });
+  }
+
+  /** Runs {@code task} on the state loop once the data loop has the current state. */
+  private void runAfterDataLoop(Runnable task) {
+    dataLoop.executeTask(() -> lane.scheduler().executeTask(task));
   }
 }

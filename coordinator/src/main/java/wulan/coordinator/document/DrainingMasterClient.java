@@ -31,6 +31,11 @@ public record DrainingMasterClient(
     Scheduler scheduler, MasterClient delegate, DocumentCoordinator documents)
     implements MasterClient {
   @Override
+  public boolean hasResponsiveMaster() {
+    return delegate.hasResponsiveMaster();
+  }
+
+  @Override
   public void submitRequest(
       MasterRequest request,
       Completion completion,

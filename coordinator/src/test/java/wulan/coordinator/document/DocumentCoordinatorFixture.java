@@ -135,6 +135,11 @@ abstract class DocumentCoordinatorFixture {
     long acknowledgedVersion;
 
     @Override
+    public boolean hasResponsiveMaster() {
+      return true;
+    }
+
+    @Override
     public void submitRequest(
         MasterRequest request,
         Completion completion,

@@ -193,7 +193,15 @@ public final class InSyncTracker {
    * every copy promotable.
    */
   void requestChanges(boolean hasBlockedRequests) {
-    if (requestInFlight || isSettled()) {
+    if (isSettled()) {
+      return;
+    }
+    for (ReplicaProgress replica : replicas) {
+      if (replica.getMembership() == Membership.JOINING && replica.isFailing()) {
+        replica.abortJoining();
+      }
+    }
+    if (requestInFlight) {
       return;
     }
     List<Addition> additions = new ArrayList<>();
@@ -201,6 +209,7 @@ public final class InSyncTracker {
     List<ReplicaProgress> unreportedReplicas = new ArrayList<>();
     for (ReplicaProgress replica : replicas) {
       if (!replica.isRequiredForCommit()
+          && context.masterClient.hasResponsiveMaster()
           && !avoidedNodeIds.contains(replica.node.id())
           && replica.isCaughtUp(term.log.getDurableSeqNo(), term.log.getCommitPoint())) {
         replica.startJoining(term.getRequiredSeqNo());
@@ -350,17 +359,16 @@ public final class InSyncTracker {
         : Set.of();
   }
 
-  /** Takes the next step of a copy that commits require, but that is not in sync yet. */
+  /**
+   * Takes the next step of a copy that commits require, but that is not in sync yet. Only a master
+   * can end a requested addition, so none is requested without one.
+   */
   private void advanceJoin(ReplicaProgress replica, List<Addition> additions, List<Long> removals) {
-    if (!replica.isFailing()) {
-      if (replica.isReadyToAdd()) {
-        replica.requestAddition(routing.epoch());
-        additions.add(new Addition(replica.allocationId, replica.node.bootId()));
-      }
-    } else if (replica.getMembership() == Membership.ADDITION_REQUESTED) {
+    if (replica.isFailing()) {
       removals.add(replica.allocationId); // The new epoch voids the requested addition.
-    } else {
-      replica.abortJoining();
+    } else if (replica.isReadyToAdd() && context.masterClient.hasResponsiveMaster()) {
+      replica.requestAddition(routing.epoch());
+      additions.add(new Addition(replica.allocationId, replica.node.bootId()));
     }
   }
 

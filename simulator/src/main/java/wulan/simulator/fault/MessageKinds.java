@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import wulan.master.protocol.MasterCalls;
+import wulan.master.protocol.Publication;
 import wulan.master.protocol.RequestCodec;
 import wulan.replication.protocol.WriteRequest;
 import wulan.runtime.network.Message;
@@ -32,6 +33,13 @@ public final class MessageKinds {
     return message instanceof Rpc.Call call
         && call.request() instanceof WriteRequest write
         && write.shards().stream().anyMatch(shard -> !shard.items().isEmpty());
+  }
+
+  /** Returns whether {@code message} carries state versions, from a master or from a peer. */
+  public static boolean carriesState(Message message) {
+    return message instanceof Publication
+        || (message instanceof Rpc.Reply reply
+            && reply.result() instanceof Publication.RelayFetch.Response);
   }
 
   void recordMessage(Message message) {
