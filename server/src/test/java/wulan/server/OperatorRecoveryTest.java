@@ -177,6 +177,21 @@ class OperatorRecoveryTest {
   }
 
   @Test
+  void nodeWithRetainedFilesIsForgottenOnlyOnConfirmation() throws Exception {
+    leaveOnlyStaleCopy();
+    TestCluster.waitUntil(() -> acceptDataLoss("node-1") == 0);
+    cluster.startNode(2);
+    TestCluster.waitUntil(() -> fetchHealth("", 0).has("retained_files"));
+    cluster.stopNodeGracefully(2);
+    fetchHealth("wait_for_nodes=2", 0);
+
+    assertThat(cluster.sendRequest("DELETE", "/_nodes/node-2", null).body())
+        .contains("retained files of the shards [listings][0]");
+    assertThat(fetchHealth("", 0).has("retained_files")).isTrue();
+    assertThat(runAdmin("forget", "node-2", "--accept-data-loss")).isZero();
+  }
+
+  @Test
   void restoredMasterDeletesNothing(@TempDir Path backup) throws Exception {
     cluster.stopNode(0);
     copyDirectory(cluster.getDataDirectory(0), backup);
@@ -226,29 +241,50 @@ class OperatorRecoveryTest {
     assertThat(writeAndGetTerm()).isGreaterThanOrEqualTo(tomorrowMillis + 1_000_000);
   }
 
+  /** The second --first-term stands for a clock that is behind the terms of the first recovery. */
+  @Test
+  void nodesRefuseARollbackToATermThatTheyHaveUsed(@TempDir Path backup) throws Exception {
+    long firstTerm = System.currentTimeMillis() + 86_400_000;
+    cluster.stopNode(0);
+    copyDirectory(cluster.getDataDirectory(0), backup);
+    cluster.startNode(0);
+    assertThat(forceMaster("--first-term=" + firstTerm)).isZero();
+    long usedTerm = writeAndGetTerm();
+    assertThat(usedTerm).isGreaterThan(firstTerm);
+    cluster.stopNode(0);
+    IOUtils.rm(cluster.getDataDirectory(0));
+    copyDirectory(backup, cluster.getDataDirectory(0));
+
+    assertThat(runForceMaster("--first-term=" + usedTerm)).isZero();
+    cluster.startNode(0);
+
+    TestCluster.waitUntil(
+        () -> fetchHealth("local=true", 1).toString().contains("--first-term"));
+    assertThat(forceMaster("--first-term=" + (usedTerm + 1_000_000))).isZero();
+    assertThat(countListings()).isEqualTo(11);
+  }
+
   /** Runs the command on the stopped cluster, starts that again, and returns the exit status. */
   private int forceMaster(String... options) throws IOException {
     for (int index = 0; index < 3; index++) {
       cluster.stopNode(index);
     }
-    String dataDirectory = cluster.getDataDirectory(0).toString();
-    int exitStatus =
-        Wulan.createCommandLine()
-            .execute(
-                Stream.concat(
-                        Stream.of(
-                            "admin",
-                            "force-master",
-                            "--data-dir",
-                            dataDirectory,
-                            "--accept-data-loss"),
-                        Stream.of(options))
-                    .toArray(String[]::new));
+    int exitStatus = runForceMaster(options);
     for (int index = 0; index < 3; index++) {
       cluster.startNode(index);
     }
     cluster.waitForGreen();
     return exitStatus;
+  }
+
+  private int runForceMaster(String... options) {
+    String dataDirectory = cluster.getDataDirectory(0).toString();
+    return Wulan.createCommandLine()
+        .execute(
+            Stream.concat(
+                    Stream.of("admin", "force-master", "--data-dir", dataDirectory, "--accept-data-loss"),
+                    Stream.of(options))
+                .toArray(String[]::new));
   }
 
   private long writeAndGetTerm() {

@@ -1,7 +1,9 @@
 package wulan.coordinator.cluster;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import wulan.runtime.Callback;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
@@ -9,11 +11,18 @@ import wulan.runtime.disk.RecordFile;
 import wulan.runtime.network.Lane;
 import wulan.runtime.task.BlockingExecutor;
 import wulan.runtime.task.Scheduler;
+import wulan.state.ClusterState;
+import wulan.state.StateChange;
 import wulan.state.StateLineage;
+import wulan.state.shard.PrimaryTerms;
 
 /**
  * The latest state that this data directory has applied as a member of its cluster. Masters that
  * lack it have lost committed versions, and would reuse primary terms and miss indices.
+ *
+ * <p>The generation of this position is the highest primary term, mapping version or generation that
+ * the directory has applied. So only a rollback that passes all of them admits the node, whatever
+ * the clock of {@code force-master} was.
  *
  * <p>It is written in the background, so that a slow or full disk never delays a state. State loop
  * only, unless noted.
@@ -43,8 +52,14 @@ final class AppliedPositionFile {
     return position;
   }
 
-  void recordPosition(StateLineage.Position newPosition) {
-    position = newPosition;
+  /** {@code changes} lead to {@code state} from the last recorded one; null if there is a gap. */
+  void recordState(ClusterState state, @Nullable List<StateChange> changes) {
+    long maxNumber =
+        changes == null ? PrimaryTerms.findMaxNumber(state) : PrimaryTerms.findMaxNumber(changes);
+    StateLineage.Position applied = state.lineage().position();
+    position =
+        new StateLineage.Position(
+            Math.max(position.generation(), maxNumber), applied.leadershipId(), applied.version());
     writeIfChanged();
   }
 

@@ -289,9 +289,9 @@ final class StateApplier {
     }
     grantor = grantor.applyState(newState, changes);
     state = newState;
-    joined |= newState.findProcess(runtime.getIdentity()) != null;
-    if (joined) {
-      appliedPosition.recordPosition(newState.lineage().position());
+    if (joined || newState.findProcess(runtime.getIdentity()) != null) {
+      appliedPosition.recordState(newState, joined ? changes : null);
+      joined = true;
     }
     dataLoop.executeTask(() -> view.publishState(newState, changes));
   }

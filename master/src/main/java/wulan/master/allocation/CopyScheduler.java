@@ -119,6 +119,8 @@ final class CopyScheduler {
         reservations.reserveGroup(shard, add.replacedCopy());
         recoveryQueue.add(new QueueEntry(add.priority(), shard.id));
       }
+      case ShardDemand.ReplacePrimary(TrackedShard.Copy successor) ->
+          tracker.replacePrimary(shard, successor);
       case ShardDemand.Deferred deferred ->
           timers.add(new QueueEntry(deferred.dueNanos(), shard.id));
       case ShardDemand.Satisfied _

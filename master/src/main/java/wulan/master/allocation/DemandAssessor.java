@@ -54,7 +54,7 @@ final class DemandAssessor {
       return new ShardDemand.RetireCopy(uselessCopy);
     }
     if (copies.size() > 1 + index.replicaCount()) {
-      return new ShardDemand.RetireCopy(selectSurplusCopy(shard, copies));
+      return demandRetirement(shard, copies);
     }
     int activeCount = (int) shard.copies.stream().filter(TrackedShard.Copy::active).count();
     ShardDemand replacement = assessReplacement(shard, index, activeCount);
@@ -153,14 +153,24 @@ final class DemandAssessor {
         && rules.findEvictionReason(shard, replaced) == null;
   }
 
-  private TrackedShard.Copy selectSurplusCopy(TrackedShard shard, List<TrackedShard.Copy> copies) {
-    return Collections.min(
-        copies,
+  /** A surplus primary first hands over to the copy that the shard would give up last. */
+  private ShardDemand demandRetirement(TrackedShard shard, List<TrackedShard.Copy> copies) {
+    Comparator<TrackedShard.Copy> retirementOrder =
         Comparator.comparing(TrackedShard.Copy::active)
             .thenComparing(copy -> copy.node().info.online())
-            .thenComparing(TrackedShard.Copy::primary)
+            .thenComparing(copy -> !copy.node().info.slow())
             .thenComparing(copy -> rules.findEvictionReason(shard, copy) == null)
-            .thenComparingInt(copy -> -copy.node().copyCount));
+            .thenComparing(TrackedShard.Copy::primary)
+            .thenComparingInt(copy -> -copy.node().copyCount);
+    TrackedShard.Copy surplusCopy = Collections.min(copies, retirementOrder);
+    if (!surplusCopy.primary()) {
+      return new ShardDemand.RetireCopy(surplusCopy);
+    }
+    return copies.stream()
+        .filter(copy -> !copy.primary() && copy.routing().replacedAllocationId() == 0)
+        .max(retirementOrder)
+        .<ShardDemand>map(ShardDemand.ReplacePrimary::new)
+        .orElseGet(ShardDemand.Satisfied::new);
   }
 
   /**

@@ -185,6 +185,18 @@ final class PlacementTracker {
     putRouting(shard, shard.routing.withCopies(List.copyOf(copies)));
   }
 
+  /** Makes the existing copy {@code successor} the target of a relocation of the primary. */
+  void replacePrimary(TrackedShard shard, TrackedShard.Copy successor) {
+    ShardCopy target =
+        successor.routing().withReplacedAllocationId(shard.routing.primaryAllocationId());
+    putRouting(
+        shard,
+        shard.routing.withCopies(
+            shard.routing.copies().stream()
+                .map(copy -> copy.allocationId() == target.allocationId() ? target : copy)
+                .toList()));
+  }
+
   /** Removes {@code copy} unless that is unsafe now, and returns whether it did. */
   boolean retireCopy(TrackedShard shard, TrackedShard.Copy copy) {
     ShardRouting routing =

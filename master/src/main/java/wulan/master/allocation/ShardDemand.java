@@ -20,6 +20,9 @@ sealed interface ShardDemand {
    */
   record AddCopy(TrackedShard.@Nullable Copy replacedCopy, int priority) implements ShardDemand {}
 
+  /** The primary is not needed, and is retired once the active {@code successor} has its role. */
+  record ReplacePrimary(TrackedShard.Copy successor) implements ShardDemand {}
+
   /** {@code copy} is not needed. */
   record RetireCopy(TrackedShard.Copy copy) implements ShardDemand {}
 }

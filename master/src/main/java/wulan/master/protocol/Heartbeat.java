@@ -55,6 +55,9 @@ public record Heartbeat(
     return "the node has applied state version "
         + position.version()
         + ", which the masters have lost, as after a restore of their disks. Start them on their"
-        + " current disks, or accept the loss with `wulan admin force-master`";
+        + " current disks, or accept the loss with `wulan admin force-master --accept-data-loss`."
+        + " If its clock is not past "
+        + position.generation()
+        + " epoch milliseconds, which is the node's highest term, pass a higher --first-term";
   }
 }

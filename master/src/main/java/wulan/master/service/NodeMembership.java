@@ -204,7 +204,7 @@ final class NodeMembership implements MasterComponent {
       heartbeats.keySet().retainAll(state.nodes().keySet());
       for (NodeId nodeId : findReplacedNodes(state)) {
         // A forgotten grantor counts as stopped, but one that has moved can run at its old address.
-        if (!holdsCopy(state, nodeId)
+        if (!holdsFiles(state, nodeId)
             && !state
                 .grantors()
                 .listsOtherAddress(requireNonNull(state.getNode(nodeId)).identity())) {
@@ -403,9 +403,9 @@ final class NodeMembership implements MasterComponent {
     builder.applyChange(new StateChange.RemoveNode(nodeId));
   }
 
-  private static boolean holdsCopy(ClusterState state, NodeId nodeId) {
+  private static boolean holdsFiles(ClusterState state, NodeId nodeId) {
     return state.indices().values().stream()
         .flatMap(index -> index.shards().stream())
-        .anyMatch(shard -> shard.findCopy(nodeId) != null);
+        .anyMatch(shard -> shard.findCopy(nodeId) != null || shard.findRetainedFiles(nodeId) != null);
   }
 }

@@ -6,6 +6,7 @@ import java.util.Objects;
 import wulan.runtime.disk.Disk;
 import wulan.runtime.disk.RecordFile;
 import wulan.state.ClusterState;
+import wulan.state.shard.PrimaryTerms;
 
 /**
  * An operator's consent, on the disk of a stopped master, to the loss of any state versions that
@@ -33,7 +34,7 @@ public record RollbackConsent(long generation) {
           "--first-term must be from 0 to " + MAX_FIRST_TERM + ", but was " + firstTerm);
     }
     long generation = Math.max(epochMillis, firstTerm);
-    long storedTerm = findMaxStoredNumber(state);
+    long storedTerm = PrimaryTerms.findMaxNumber(state);
     if (storedTerm >= generation) {
       throw new IllegalArgumentException(
           ("the stored term %d is ahead of this machine's clock, which is at %d epoch milliseconds"
@@ -47,13 +48,6 @@ public record RollbackConsent(long generation) {
                   Instant.ofEpochMilli(storedTerm)));
     }
     return new RollbackConsent(generation);
-  }
-
-  private static long findMaxStoredNumber(ClusterState state) {
-    return state.indices().values().stream()
-        .mapToLong(
-            index -> Math.max(index.findMaxPrimaryTerm(), index.metadata().mapping().version()))
-        .reduce(state.lineage().position().generation(), Math::max);
   }
 
   /** Stores this consent in a master's data directory. Blocks. */

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -103,35 +104,63 @@ public final class ShardSupervisor implements MasterComponent {
   }
 
   /**
-   * Without a confirmation, refuses to forget a node that a shard without a primary needs, and
-   * defers the request while the node has a primary's last replica.
+   * Without a confirmation, refuses to forget a node that a shard without a primary needs or that
+   * has retained files, and defers the request while the node has a primary's last replica.
    */
   @Override
   public void checkRequest(ClusterState state, MasterRequest request) {
     if (!(request instanceof ForgetNodeRequest forget)) {
       return;
     }
-    List<String> shards =
-        state.listShardIds().stream()
-            .filter(shardId -> dependsOnNodes(state, shardId, forget.nodeIds()))
-            .map(shardId -> ShardDescriptions.formatShardName(state, shardId))
-            .toList();
-    if (!shards.isEmpty() && !forget.acceptDataLoss()) {
+    List<String> awaitingShards =
+        listShardNames(state, shardId -> dependsOnNodes(state, shardId, forget.nodeIds()));
+    List<String> retainedShards =
+        listShardNames(state, shardId -> hasRetainedFiles(state, shardId, forget.nodeIds()));
+    if (forget.acceptDataLoss()) {
+      if (!awaitingShards.isEmpty() || !retainedShards.isEmpty()) {
+        LOG.warn(
+            "an operator accepted the loss of in-sync copies of the shards {}, and of retained files of {}",
+            awaitingShards,
+            retainedShards);
+      }
+    } else if (!awaitingShards.isEmpty()) {
       throw WulanException.createIllegalArgument(
           "no other in-sync copy is online and known to be current for the shards "
-              + String.join(", ", shards.subList(0, Math.min(shards.size(), MAX_NAMED_SHARD_COUNT)))
-              + (shards.size() > MAX_NAMED_SHARD_COUNT
-                  ? " and " + (shards.size() - MAX_NAMED_SHARD_COUNT) + " more"
-                  : "")
+              + formatShardNames(awaitingShards)
               + ", so acknowledged writes can be lost; see store_copies in"
               + " _cluster/allocation/explain, and wait for a copy that is opening, bring the node"
               + " back, or confirm with --accept-data-loss"
               + " (accept_data_loss=true)");
-    } else if (!shards.isEmpty()) {
-      LOG.warn("an operator accepted the loss of in-sync copies of the shards {}", shards);
-    } else if (!forget.acceptDataLoss()) {
+    } else if (!retainedShards.isEmpty()) {
+      throw WulanException.createIllegalArgument(
+          "the node has retained files of the shards "
+              + formatShardNames(retainedShards)
+              + ", which can be the only copy of acknowledged writes; see retained_files in"
+              + " _cluster/health, and promote or discard them with `wulan admin accept-data-loss`,"
+              + " or confirm with --accept-data-loss (accept_data_loss=true)");
+    } else {
       deferUntilRetired(state, forget.nodeIds());
     }
+  }
+
+  private static List<String> listShardNames(ClusterState state, Predicate<ShardId> condition) {
+    return state.listShardIds().stream()
+        .filter(condition)
+        .map(shardId -> ShardDescriptions.formatShardName(state, shardId))
+        .toList();
+  }
+
+  private static String formatShardNames(List<String> names) {
+    return String.join(", ", names.subList(0, Math.min(names.size(), MAX_NAMED_SHARD_COUNT)))
+        + (names.size() > MAX_NAMED_SHARD_COUNT
+            ? " and " + (names.size() - MAX_NAMED_SHARD_COUNT) + " more"
+            : "");
+  }
+
+  private static boolean hasRetainedFiles(
+      ClusterState state, ShardId shardId, List<NodeId> nodeIds) {
+    ShardRouting routing = requireNonNull(state.getShard(shardId));
+    return nodeIds.stream().anyMatch(nodeId -> routing.findRetainedFiles(nodeId) != null);
   }
 
   private void deferUntilRetired(ClusterState state, List<NodeId> nodeIds) {

@@ -347,7 +347,7 @@ public final class ModelMaster implements MasterContext, Scheduler {
     assertThat(after.copies().stream().map(ShardCopy::nodeId).distinct().count())
         .isEqualTo(after.copies().size());
     for (ShardCopy copy : after.copies()) {
-      if (copy.retiring()) {
+      if (copy.retiring() || copy.replacedAllocationId() != 0) {
         recoveringShards.add(shardId);
       }
       if (!copy.isInSync()) {
@@ -382,11 +382,11 @@ public final class ModelMaster implements MasterContext, Scheduler {
                   node.identity().bootId(),
                   copy.replacedAllocationId())
               : copy);
-      if (recovered && copy.replacedAllocationId() == primaryId) {
+      if ((recovered || copy.isActive(state)) && copy.replacedAllocationId() == primaryId) {
         primaryId = copy.allocationId();
       }
     }
-    if (copies.equals(routing.copies())) {
+    if (copies.equals(routing.copies()) && primaryId == routing.primaryAllocationId()) {
       recoveringShards.add(shardId);
       return;
     }

@@ -68,6 +68,19 @@ class PlacementSettingsTest {
     assertSettledReplicaCount(index, 0);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2,0-1", "4,0-all"})
+  void drainRetiresOnlyTheCopiesOfItsNode(int nodeCount, String range) {
+    NodeInfo drainedNode = master.addNodes(nodeCount, 1).getFirst();
+    IndexUuid index = createIndex(16, RANGE_KEY, range);
+
+    master.putClusterSetting(ClusterSettings.EXCLUDED_NAMES.key(), drainedNode.name());
+
+    assertSettledReplicaCount(index, nodeCount - 2);
+    assertThat(Placements.countCopies(master.getState(), drainedNode)).isZero();
+    assertThat(master.recoveryCount).isZero();
+  }
+
   @Test
   void replicaCountStaysAtTheCopiesThatAWriteRequires() {
     List<NodeInfo> nodes = master.addNodes(3, 1);

@@ -64,7 +64,6 @@ public final class WalMarkWriter {
   private WalWitnessRequest.@Nullable Replace replacement;
   private List<NodeId> preferredNodeIds = List.of();
   private boolean enabled;
-  private boolean onlyDataNode;
   private boolean replacementInFlight;
   private long requestedPosition;
 
@@ -121,7 +120,6 @@ public final class WalMarkWriter {
     }
     current = assigned;
     enabled |= assigned != null;
-    onlyDataNode = state.nodes().values().stream().filter(NodeInfo::dataNode).limit(2).count() < 2;
     selectWitnesses();
   }
 
@@ -190,13 +188,9 @@ public final class WalMarkWriter {
     }
   }
 
-  /**
-   * Returns the highest position that a write quorum of {@code nodeIds} has stored. The witnesses
-   * of a cluster's only data node are masters, without which its shards must still take writes.
-   */
+  /** Returns the highest position that a write quorum of {@code nodeIds} has stored. */
   private long computeQuorumPosition(List<NodeId> nodeIds) {
     return nodeIds.stream()
-        .filter(nodeId -> !(onlyDataNode && isFailing(nodeId)))
         .map(this::getStoredPosition)
         .sorted(Comparator.reverseOrder())
         .limit(WalWitnesses.getWriteQuorum(nodeIds))

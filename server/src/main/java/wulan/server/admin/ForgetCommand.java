@@ -23,7 +23,7 @@ final class ForgetCommand implements Callable<Integer> {
   @Option(
       names = "--accept-data-loss",
       description =
-          "Proceeds although a red shard needs the node. A restarted copy of it is then promoted unverified; without one, it stays red.")
+          "Proceeds although the node has retained files, or a red shard needs it. A restarted copy of it is then promoted unverified; without one, it stays red.")
   private boolean lossAccepted;
 
   @Override

@@ -57,7 +57,7 @@ public final class DamageTracker {
   /**
    * Returns the shards that reached the documented limit: a disk that was rolled back without a
    * trace may have been promoted, because no intact copy was active and a second disk was bad too,
-   * of an in-sync copy or a witness, or because the cluster has no second data node.
+   * of an in-sync copy or a witness.
    */
   public Set<ShardId> getRolledBackShards() {
     return Collections.unmodifiableSet(rolledBackShards);
@@ -107,10 +107,8 @@ public final class DamageTracker {
     ShardCopy copy = routing.findSoleInSyncCopy();
     WalWitnesses witnesses = copy == null ? null : copy.findUnreadWitnesses(state);
     return witnesses != null
-        && (witnesses.nodeIds().stream()
-                .anyMatch(
-                    id -> lostMarkBootIds.getOrDefault(id, Set.of()).contains(witnesses.bootId()))
-            || state.nodes().values().stream().filter(NodeInfo::dataNode).count() < 2);
+        && witnesses.nodeIds().stream()
+            .anyMatch(id -> lostMarkBootIds.getOrDefault(id, Set.of()).contains(witnesses.bootId()));
   }
 
   boolean isDamaged(long bootId) {

@@ -124,6 +124,10 @@ public record ShardCopy(
 
   /** Returns this copy as one that replaces no other. */
   public ShardCopy endRelocation() {
-    return new ShardCopy(allocationId, nodeId, inSyncBootId, 0, retiring, unconfirmed);
+    return withReplacedAllocationId(0);
+  }
+
+  public ShardCopy withReplacedAllocationId(long replacedId) {
+    return new ShardCopy(allocationId, nodeId, inSyncBootId, replacedId, retiring, unconfirmed);
   }
 }

@@ -46,13 +46,15 @@ public record WalWitnesses(long bootId, long version, long walPosition, List<Nod
   /**
    * Selects the witnesses of {@code owner} among the online nodes: those that are {@code usable}
    * and not avoided, or else all. If there is a data node that is not master-eligible, a write
-   * quorum needs no master.
+   * quorum needs no master. The elected master counts also after it has recorded its shutdown, so
+   * only that master itself can be without witnesses.
    */
   public static List<NodeId> selectNodes(
       ClusterState state, NodeInfo owner, Predicate<NodeInfo> usable) {
     List<NodeInfo> onlineNodes = new ArrayList<>();
     for (NodeInfo node : state.nodes().values()) {
-      if (node.online() && !node.getId().equals(owner.getId())) {
+      if ((node.online() || node.getId().equals(state.masterId()))
+          && !node.getId().equals(owner.getId())) {
         onlineNodes.add(node);
       }
     }

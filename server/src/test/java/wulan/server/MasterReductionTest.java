@@ -1,0 +1,82 @@
+package wulan.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import wulan.runtime.network.NodeAddress;
+
+/** Three masters, node-0 to node-2, become one. */
+class MasterReductionTest {
+  private static final int MASTER_COUNT = 3;
+  private static final int DATA_NODE = 3;
+
+  private TestCluster cluster;
+
+  @Test
+  void forceMasterAcceptsOnlyAMasterOfTheLastQuorum(@TempDir Path directory) throws Exception {
+    try (TestCluster started = new TestCluster(directory, MASTER_COUNT + 1)) {
+      cluster = started;
+      addMasters();
+      cluster.stopNodeGracefully(0);
+      cluster.sendOk(DATA_NODE, "PUT", "/orders", "{\"settings\":{\"number_of_shards\":1}}");
+      cluster.sendOk(DATA_NODE, "PUT", "/orders/_doc/1", "{}");
+      cluster.stopNodeGracefully(1);
+      cluster.stopNodeGracefully(2);
+
+      assertThat(forceMaster(0, "--dry-run")).isZero();
+      assertThat(forceMaster(0)).isOne();
+      assertThat(forceMaster(0, "--accept-data-loss")).isOne();
+      assertThat(forceMaster(2)).isZero();
+
+      cluster.stopNode(DATA_NODE);
+      for (int index : List.of(2, DATA_NODE)) {
+        cluster.getOptions(index).masterAddresses = List.of(cluster.getOptions(2).transportAddress);
+        cluster.startNode(index);
+      }
+      cluster.waitForGreen();
+      assertThat(cluster.sendOk(DATA_NODE, "GET", "/orders/_doc/1", null).path("found").asBoolean())
+          .isTrue();
+      cluster.sendOk(DATA_NODE, "DELETE", "/_nodes/node-0,node-1", null);
+      assertThat(cluster.sendOk(DATA_NODE, "PUT", "/later", null).path("acknowledged").asBoolean())
+          .isTrue();
+      assertThat(forceMaster(0, "--accept-data-loss", "--other-masters-lost")).isZero();
+    }
+  }
+
+  private void addMasters() throws Exception {
+    List<NodeAddress> masters =
+        IntStream.range(0, MASTER_COUNT)
+            .mapToObj(index -> cluster.getOptions(index).transportAddress)
+            .toList();
+    for (int index = 0; index <= DATA_NODE; index++) {
+      cluster.stopNodeGracefully(index);
+      cluster.getOptions(index).masterAddresses = masters;
+      if (index < MASTER_COUNT) {
+        cluster.getOptions(index).roles = Set.of(NodeOptions.Role.MASTER, NodeOptions.Role.DATA);
+      }
+      cluster.startNode(index);
+      int startedIndex = index;
+      TestCluster.waitUntil(
+          () -> cluster.sendRequest(startedIndex, "GET", "/_ready", null).status() == 200);
+    }
+    cluster.sendOk("PUT", "/_cluster/drain/node-0", null);
+    cluster.sendOk("PUT", "/_cluster/drain/node-1", null);
+    cluster.waitForGreen();
+  }
+
+  private int forceMaster(int index, String... options) {
+    String dataDirectory = cluster.getDataDirectory(index).toString();
+    return Wulan.createCommandLine()
+        .execute(
+            Stream.concat(
+                    Stream.of("admin", "force-master", "--data-dir", dataDirectory),
+                    Stream.of(options))
+                .toArray(String[]::new));
+  }
+}
