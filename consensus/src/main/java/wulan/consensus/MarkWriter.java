@@ -21,12 +21,18 @@ import wulan.runtime.network.NodeAddress;
  * to the other voters once a witness has failed or is slow. Control loop only.
  *
  * <p>A sole voter reads all witnesses after a restart, so one of them suffices once the first
- * attempt has ended. It continues without a mark only if no witness is reachable.
+ * attempt has ended. It continues without a mark only if each witness is unreachable or
+ * has a stalled disk.
  */
 final class MarkWriter {
   private static final Logger LOGGER = LoggerFactory.getLogger(MarkWriter.class);
   private static final int FIRST_WARNING_RETRY_COUNT = 30;
   private static final int RETRIES_PER_WARNING = 300;
+
+  /** The retries after which a witness that answers reads, but stores nothing, is unreachable. */
+  private static final int STALLED_RETRY_COUNT = 50;
+
+  private static final int STILL_STALLED_RETRY_COUNT = 5;
   private static final long PROBE_TIMEOUT_NANOS = Nanos.ofSeconds(1);
   private static final long RETRY_NANOS = Nanos.ofMillis(100);
   private static final long TIMEOUT_NANOS = Nanos.ofSeconds(3);
@@ -46,6 +52,7 @@ final class MarkWriter {
   private int retryCount;
 
   private final long probeTimeoutNanos;
+  private final int stalledRetryCount;
   private final Map<Member, Cancellable> probes = new LinkedHashMap<>();
   private final Set<Member> unreachableWitnesses = new HashSet<>();
 
@@ -55,8 +62,10 @@ final class MarkWriter {
       MarkTargets targets,
       long sequence,
       boolean witnessesOffline,
+      boolean previousSkipped,
       Consumer<MarkWriter> onStored) {
     probeTimeoutNanos = witnessesOffline ? RETRY_NANOS : PROBE_TIMEOUT_NANOS;
+    stalledRetryCount = previousSkipped ? STILL_STALLED_RETRY_COUNT : STALLED_RETRY_COUNT;
     this.lane = lane;
     this.log = log;
     this.targets = targets;
@@ -67,7 +76,8 @@ final class MarkWriter {
 
   /**
    * Calls {@code onStored} once a write quorum, or every other voter, has {@code sequence}. {@code
-   * witnessesOffline} shortens the timeout after which a witness counts as unreachable.
+   * witnessesOffline} shortens the timeout after which a witness counts as unreachable, and {@code
+   * previousSkipped} that after which it counts as stalled.
    */
   static MarkWriter storeMark(
       Lane lane,
@@ -75,8 +85,9 @@ final class MarkWriter {
       MarkTargets targets,
       long sequence,
       boolean witnessesOffline,
+      boolean previousSkipped,
       Consumer<MarkWriter> onStored) {
-    MarkWriter writer = new MarkWriter(lane, log, targets, sequence, witnessesOffline, onStored);
+    MarkWriter writer = new MarkWriter(lane, log, targets, sequence, witnessesOffline, previousSkipped, onStored);
     if (targets.witnesses().isEmpty()) {
       onStored.accept(writer);
     } else {
@@ -163,7 +174,7 @@ final class MarkWriter {
 
   private void recordProbe(Member witness, boolean reachable) {
     probes.remove(witness);
-    if (reachable) {
+    if (reachable && retryCount < stalledRetryCount) {
       unreachableWitnesses.remove(witness);
     } else {
       unreachableWitnesses.add(witness);

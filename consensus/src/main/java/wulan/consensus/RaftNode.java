@@ -49,6 +49,9 @@ public final class RaftNode {
   private static final int RETRY_TICKS = 4;
   private static final int CHECK_QUORUM_TICKS = 40;
   private static final long STALLED_WRITE_NANOS = Nanos.ofSeconds(5);
+
+  private static final int STALLED_COMMIT_TICKS = 80;
+
   private static final long HANDOVER_TIMEOUT_NANOS = Nanos.ofSeconds(2);
 
   /**
@@ -77,6 +80,11 @@ public final class RaftNode {
   private boolean leadershipAnnounced;
   private long commitIndex;
   private long tickCount;
+
+  /** The latest tick in which the commit index advanced, or no entry waited for a commit. */
+  private long commitTick;
+
+  private boolean applicationStalled;
   private long leaderContactTick = -LEADER_ALIVE_TICKS;
   private long electionTick;
   private long nextYieldTick;
@@ -220,11 +228,30 @@ public final class RaftNode {
     offer = leader == null ? null : new Offer(successor, lane.scheduler().getNanos());
   }
 
+  /** While the application processes no entry, this node neither leads nor campaigns. It votes. */
+  public void setApplicationStalled(boolean stalled) {
+    applicationStalled = stalled;
+    if (stalled && (leader != null || campaign != null)) {
+      stepDown("its state loop is stalled");
+    }
+  }
+
+  /**
+   * Returns whether this node leads, but has long been unable to commit, as when a disk of the only
+   * quorum is stalled. No other leader could commit either.
+   */
+  public boolean isCommitStalled() {
+    return leader != null && tickCount - commitTick > STALLED_COMMIT_TICKS;
+  }
+
   /** Returns why this node takes no part in elections, or null if it is a voter. */
   public @Nullable String findVoterWaitReason() {
     String reason = admission.getWaitReason();
     if (reason == null) {
       reason = storage.findMarkWaitReason();
+    }
+    if (reason == null && storage.getPendingWriteNanos() > STALLED_WRITE_NANOS) {
+      reason = "the write of its Raft log is stalled";
     }
     if (reason != null) {
       return reason;
@@ -263,6 +290,9 @@ public final class RaftNode {
 
   private void handleTick() {
     tickCount++;
+    if (leader == null || commitIndex == log.getLastIndex()) {
+      commitTick = tickCount;
+    }
     if (leader != null) {
       tickLeader(leader);
     } else if (tickCount >= electionTick && canCampaign() && storage.isDurable()) {
@@ -295,6 +325,7 @@ public final class RaftNode {
     Configuration configuration = log.getConfiguration();
     return admission.isAdmitted()
         && retirementNanos == 0
+        && !applicationStalled
         && configuration != null
         && identities.isVoter(configuration, localMember);
   }
@@ -537,6 +568,7 @@ public final class RaftNode {
     if (index > commitIndex) {
       List<LogEntry> entries = log.copyEntries(commitIndex + 1, index, Long.MAX_VALUE);
       commitIndex = index;
+      commitTick = tickCount;
       listener.onCommitted(entries);
     }
   }

@@ -41,6 +41,9 @@ final class RaftStorage {
   private @Nullable MarkTargets previousTargets;
   private WitnessSet witnesses;
   private boolean witnessesOffline;
+
+  /** Whether the last write has no mark, and no client has asked for one since. */
+  private boolean previousSkipped;
   private @Nullable MarkWriter markWriter;
   private long syncedSequence;
 
@@ -124,7 +127,8 @@ final class RaftStorage {
   boolean ensureMark(long index) {
     boolean marked = markedIndex >= Math.min(index, durableIndex);
     if (!marked && !writing) {
-      markDirty();
+      previousSkipped = false; // A witness with a slow disk gets the full timeout.
+markDirty();
     }
     return marked;
   }
@@ -262,6 +266,7 @@ final class RaftStorage {
                       markTargets,
                       syncedSequence,
                       witnessesOffline,
+                      previousSkipped,
                       this::completeWrite);
             },
             failure -> runtime.haltNode("cannot write the Raft log: " + failure.getMessage())));
@@ -297,7 +302,8 @@ final class RaftStorage {
   private void completeWrite(MarkWriter writer) {
     writing = false;
     durableIndex = Math.max(durableIndex, writtenIndex);
-    markedIndex = writer.isSkipped() ? markedIndex : durableIndex;
+    previousSkipped = writer.isSkipped();
+    markedIndex = previousSkipped ? markedIndex : durableIndex;
     if (previousTargets != null) {
       previousTargets = null;
       dirty = true;

@@ -89,18 +89,17 @@ final class WitnessSelector {
 
   /**
    * Leaves at most half of {@code selected} in one zone, or on one host if there is one zone, so
-   * that its loss stalls nothing. Does nothing if that would drop more than a third of them.
+   * that its loss stalls nothing. Unless there are two zones, of which either must be able to fail,
+   * it does nothing if that would drop more than a third of them.
    */
   private static void limitLargestDomain(List<NodeInfo> selected) {
-    Function<NodeInfo, String> getDomain =
-        selected.stream().map(NodeInfo::zone).distinct().count() > 1
-            ? NodeInfo::zone
-            : WitnessSelector::getHost;
+    long zoneCount = selected.stream().map(NodeInfo::zone).distinct().count();
+    Function<NodeInfo, String> getDomain = zoneCount > 1 ? NodeInfo::zone : WitnessSelector::getHost;
     for (List<NodeInfo> domain :
         selected.stream().collect(Collectors.groupingBy(getDomain)).values()) {
       int surplusCount = 2 * domain.size() - selected.size();
       if (surplusCount > 0) {
-        if (3 * surplusCount <= selected.size()) {
+        if (zoneCount == 2 || 3 * surplusCount <= selected.size()) {
           selected.removeAll(domain.subList(domain.size() - surplusCount, domain.size()));
         }
         return;

@@ -24,8 +24,10 @@ class WitnessSelectorTest {
     "200 200, 7 7",
     "2 1, 1 1",
     "3 2, 2 2",
-    "5 1, 5 1",
-    "399 1, 14 1",
+    "3 1, 1 1",
+    "5 2, 2 2",
+    "399 1, 1 1",
+    "398 1 1, 13 1 1",
     "20 20 2, 7 6 2"
   })
   void spreadsOverZones(String nodeCounts, String expectedCounts) {

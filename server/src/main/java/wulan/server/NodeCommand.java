@@ -2,8 +2,12 @@ package wulan.server;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -12,6 +16,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 import wulan.runtime.WulanException;
+import wulan.server.runtime.NonBlockingLogStream;
 
 /** Runs one node until the process is signalled. */
 @Command(
@@ -24,6 +29,11 @@ import wulan.runtime.WulanException;
 final class NodeCommand implements Callable<Integer> {
   private static final int HALT_STATUS = 70;
 
+  /** Holds the lines of the failover of a zone with 8,000 shards. */
+  private static final long MAX_QUEUED_LOG_BYTES = 4 << 20;
+
+  private static final Duration LOG_DRAIN_TIMEOUT = Duration.ofSeconds(1);
+
   @Mixin private NodeOptions options = new NodeOptions();
   @Spec private @Nullable CommandSpec command;
 
@@ -32,11 +42,27 @@ final class NodeCommand implements Callable<Integer> {
     validateUnits();
     validateLogLevel(System.getenv("WULAN_LOG_LEVEL"));
     options.ownsProcess = true;
-    Node node = new Node(options, () -> Runtime.getRuntime().halt(HALT_STATUS));
+    NonBlockingLogStream log =
+        NonBlockingLogStream.startStream(new FileOutputStream(FileDescriptor.err), MAX_QUEUED_LOG_BYTES);
+    System.setErr(new PrintStream(log, false, System.err.charset()));
+    // This hook has the error of a failed start. It runs beside the next one.
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> log.awaitDrain(LOG_DRAIN_TIMEOUT)));
+    Node node =
+        new Node(
+            options,
+            () -> {
+              log.awaitDrain(LOG_DRAIN_TIMEOUT);
+              Runtime.getRuntime().halt(HALT_STATUS);
+            });
     if (options.pidFile != null) {
       Files.writeString(options.pidFile, Long.toString(ProcessHandle.current().pid()));
     }
-    Runtime.getRuntime().addShutdownHook(new Thread(node::stopGracefully, "shutdown"));
+    Runnable stop =
+        () -> {
+          node.stopGracefully();
+          log.awaitDrain(LOG_DRAIN_TIMEOUT);
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(stop, "shutdown"));
     Thread.currentThread().join();
     return 0;
   }

@@ -77,6 +77,11 @@ final class SimulatedLoop implements Scheduler {
   }
 
   @Override
+  public long getLeaseNanos() {
+    return process.getLeaseNanos();
+  }
+
+  @Override
   public long getWallMillis() {
     return process.getWallMillis();
   }

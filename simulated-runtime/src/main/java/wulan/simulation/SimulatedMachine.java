@@ -1,5 +1,7 @@
 package wulan.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -148,6 +150,14 @@ public final class SimulatedMachine {
     if (process != null) {
       process.setPaused(paused);
     }
+  }
+
+  /** Pauses the process and stops its monotonic clock, and returns the action that resumes both. */
+  public Runnable suspendMachine() {
+    SimulatedProcess suspended = requireNonNull(process);
+    long startNanos = simulation.getNanos();
+    suspended.setPaused(true);
+    return () -> suspended.resumeFromSuspension(simulation.getNanos() - startNanos);
   }
 
   void haltProcess(String reason) {

@@ -45,6 +45,7 @@ final class SimulatedProcess implements NodeRuntime {
 
   private final BackgroundBudget backgroundBudget;
   private boolean paused;
+  private long suspendedNanos;
 
   SimulatedProcess(
       Simulation simulation, SimulatedMachine machine, NodeFormat format, double clockRate) {
@@ -160,7 +161,17 @@ final class SimulatedProcess implements NodeRuntime {
   }
 
   long getNanos() {
+    return clockOriginNanos + (long) ((simulation.getNanos() - suspendedNanos) * clockRate);
+  }
+
+  long getLeaseNanos() {
     return clockOriginNanos + (long) (simulation.getNanos() * clockRate);
+  }
+
+  /** Ends a pause of {@code pausedNanos}, in which the clock of {@link #getNanos} has stopped. */
+  void resumeFromSuspension(long pausedNanos) {
+    suspendedNanos += pausedNanos;
+    setPaused(false);
   }
 
   long getWallMillis() {

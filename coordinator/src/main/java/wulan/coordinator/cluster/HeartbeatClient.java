@@ -136,7 +136,7 @@ final class HeartbeatClient {
       }
     }
     if (silenceNanos > SEARCH_AFTER_NANOS) {
-      masters.getListedAddresses().stream()
+      masters.listKnownAddresses().stream()
           .filter(address -> current == null || !address.equals(current.master()))
           .forEach(this::sendHeartbeat);
     }

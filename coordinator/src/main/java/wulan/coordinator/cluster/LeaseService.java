@@ -90,7 +90,7 @@ final class LeaseService {
     LeaseHolder.Round started =
         view.isSurrendered()
             ? null
-            : holder.startRound(view.getVisibleState(), lane.scheduler().getNanos());
+            : holder.startRound(view.getVisibleState(), lane.scheduler().getLeaseNanos());
     round = started;
     if (started == null) {
       return;

@@ -101,7 +101,7 @@ final class LeasedClusterView implements ClusterView {
 
   @Override
   public void awaitLeaseUntilTimeout(long timeoutNanos, Callback<ClusterState> callback) {
-    long arrivalNanos = scheduler.getNanos();
+    long arrivalNanos = scheduler.getLeaseNanos();
     if (isCovered(arrivalNanos)) {
       callback.onSuccess(state);
       return;
@@ -120,14 +120,14 @@ final class LeasedClusterView implements ClusterView {
 
   @Override
   public boolean hasLease() {
-    return isCovered(scheduler.getNanos());
+    return isCovered(scheduler.getLeaseNanos());
   }
 
   @Override
   public boolean hasRecentLease() {
     long graceEndNanos =
         leaseExpiryNanos == 0 ? 0 : leaseExpiryNanos + LeaseTimeouts.HEALTH_GRACE_NANOS;
-    return online && !surrendered && scheduler.getNanos() < graceEndNanos;
+    return online && !surrendered && scheduler.getLeaseNanos() < graceEndNanos;
   }
 
   /** Returns whether a request that arrived at {@code arrivalNanos} can be served now. */

@@ -4,11 +4,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.network.NodeAddress;
 import wulan.state.ClusterState;
+import wulan.state.lease.Grantor;
+import wulan.state.lease.GrantorGroup;
 import wulan.state.node.NodeInfo;
 
 /**
@@ -29,6 +32,16 @@ final class MasterAddresses {
 
   List<NodeAddress> getListedAddresses() {
     return listedAddresses;
+  }
+
+  /** Adds the voters of the applied state, because masters are added before the lists grow. */
+  List<NodeAddress> listKnownAddresses() {
+    return Stream.concat(
+            listedAddresses.stream(),
+            appliedState.get().grantors().listCurrentMembers(GrantorGroup.Kind.VOTERS).stream()
+                .map(Grantor::address))
+        .distinct()
+        .toList();
   }
 
   /**

@@ -15,7 +15,9 @@ import wulan.master.service.RollbackConsent;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
 import wulan.runtime.disk.Disk;
+import wulan.runtime.network.Message;
 import wulan.runtime.network.NodeAddress;
+import wulan.runtime.network.Rpc;
 import wulan.simulation.SimulatedDisk;
 import wulan.state.ClusterState;
 import wulan.state.MasterClient;
@@ -39,7 +41,7 @@ class LeaseVoterChangeTest {
     Cancellable filter =
         cluster.network.addFilter(
             (_, destination, message) ->
-                !(message instanceof Publication && outdatedAddresses.contains(destination)));
+                !(carriesState(message) && outdatedAddresses.contains(destination)));
     Node client = cluster.dataNodes.getFirst();
     addedMasters.forEach(Node::startNode);
     cluster.runUntil(
@@ -53,6 +55,29 @@ class LeaseVoterChangeTest {
     assertThat(results).isEmpty();
     filter.cancelTask();
     cluster.runUntil(() -> !results.isEmpty());
+  }
+
+  @Test
+  void dataNodeFindsAnElectedMasterThatItsListLacks() {
+    ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(1, 3, 3);
+    Node dataNode = cluster.dataNodes.getLast();
+    Node observer = cluster.dataNodes.getFirst();
+    Node leader = cluster.awaitLeader();
+    dataNode.machine.killProcess();
+    dataNode.listedMasters = List.of(leader.getAddress());
+    dataNode.startNode();
+    cluster.awaitConvergence();
+    leader.machine.setPaused(true);
+    cluster.runUntil(() -> !dataNode.seesOnline(leader));
+    leader.machine.setPaused(false);
+    cluster.awaitConvergence();
+
+    dataNode.machine.setPaused(true);
+    cluster.runSeconds(12);
+    assertThat(observer.seesOnline(dataNode)).isFalse();
+    dataNode.machine.setPaused(false);
+
+    cluster.runUntil(() -> observer.seesOnline(dataNode));
   }
 
   @Test
@@ -125,7 +150,7 @@ class LeaseVoterChangeTest {
     moved.listedMasters = List.of(moved.getAddress());
     // No version is acknowledged while the original is still registered as stopped.
     Cancellable filter =
-        cluster.network.addFilter((_, _, message) -> !(message instanceof Publication));
+        cluster.network.addFilter((_, _, message) -> !carriesState(message));
     moved.startNode();
     cluster.runUntil(() -> moved.seesOnline(moved));
     cluster.dataNodes.getLast().machine.setPaused(true);
@@ -160,5 +185,11 @@ class LeaseVoterChangeTest {
 
   private static List<NodeAddress> listAddresses(List<Node> nodes) {
     return nodes.stream().map(Node::getAddress).toList();
+  }
+
+  private static boolean carriesState(Message message) {
+    return message instanceof Publication
+        || (message instanceof Rpc.Reply reply
+            && reply.result() instanceof Publication.RelayFetch.Response);
   }
 }

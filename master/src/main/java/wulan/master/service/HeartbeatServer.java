@@ -22,11 +22,15 @@ import wulan.state.node.NodeInfo;
 /**
  * Answers heartbeats while this node leads, and runs the failure detector. It stays on the control
  * loop, so that failures are found however long the state loop is busy.
+ *
+ * <p>While nothing can commit, it does neither, as in a pause of the master. The nodes then report
+ * that they have no master, instead of the health of an outdated state.
  */
 final class HeartbeatServer {
   private static final Logger LOGGER = LoggerFactory.getLogger(HeartbeatServer.class);
   private static final long WARNING_INTERVAL_NANOS = Nanos.ofSeconds(10);
   private static final int PROBE_INTERVAL_TICKS = 20;
+  private static final int STALLED_STATE_LOOP_TICKS = 50;
   private final Lane lane;
   private final Scheduler stateLoop;
   private final RaftNode raft;
@@ -34,6 +38,10 @@ final class HeartbeatServer {
   private final List<NodeAddress> masters;
   private final NodeContacts contacts = new NodeContacts();
   private @Nullable Session session;
+  private long stateLoopTaskCount;
+
+  /** The ticks in which the state loop, which has a timer of the same interval, started no task. */
+  private int stalledTickCount;
 
   /** The part of one term of leadership that lives on the control loop. */
   private static final class Session {
@@ -125,7 +133,11 @@ final class HeartbeatServer {
 
   private void handleTick() {
     contacts.handleTick();
-    if (session != null) {
+    long taskCount = stateLoop.getStartedTaskCount();
+    stalledTickCount = taskCount == stateLoopTaskCount ? stalledTickCount + 1 : 0;
+    stateLoopTaskCount = taskCount;
+    raft.setApplicationStalled(stalledTickCount >= STALLED_STATE_LOOP_TICKS);
+    if (session != null && !raft.isCommitStalled()) {
       session.detector.handleTick();
       forwardHeartbeats(session);
       if (session.detector.getTick() % PROBE_INTERVAL_TICKS == 0) {
@@ -171,7 +183,7 @@ final class HeartbeatServer {
       reachSurvey.handleMisdirectedHeartbeat(sender);
       return;
     }
-    if (raft.getConfirmedNanos(current.term) == 0 || current.state.initialName().isEmpty()) {
+    if (raft.getConfirmedNanos(current.term) == 0 || current.state.initialName().isEmpty() || raft.isCommitStalled()) {
       return;
     }
     ClusterState state = current.state;

@@ -17,6 +17,14 @@ public interface Scheduler {
   /** Returns monotonic nanoseconds, always positive, with an origin that changes on restart. */
   long getNanos();
 
+  /**
+   * As {@link #getNanos} with another origin, on a clock that also advances while the machine is
+   * suspended. The holder of a lease must use it, because the grantors' time runs on.
+   */
+  default long getLeaseNanos() {
+    return getNanos();
+  }
+
   /** Returns wall-clock epoch milliseconds, which can jump in either direction. */
   long getWallMillis();
 

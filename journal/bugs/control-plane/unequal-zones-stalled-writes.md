@@ -1,0 +1,11 @@
+# The loss of the larger of two zones stalled all writes (TC2)
+
+**Found by** an independent test with three data nodes in one zone and one in the other. The manual promises that the loss of either of two zones never stalls.
+
+**Cause.** `WitnessSelector` balanced the lease witnesses only if that dropped at most a third of them.
+
+**Fix.** Two zones always have equally many witnesses.
+
+**Cost.** Very unequal zones have few witnesses, down to one in each. Without masters, the failure of one of those two then ends all leases.
+
+**Test.** `WitnessSelectorTest.spreadsOverZones`.
