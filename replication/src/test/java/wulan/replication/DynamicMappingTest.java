@@ -5,6 +5,7 @@ import static wulan.replication.ShardFixture.createIndexItem;
 import static wulan.replication.ShardFixture.createItem;
 import static wulan.replication.ShardFixture.toBytes;
 
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import wulan.api.write.WriteItem;
@@ -68,5 +69,16 @@ final class DynamicMappingTest {
                     createIndexItem("d", "{'size':43}"),
                     createItem("b", new WriteItem.Delete()))))
         .containsExactly("CREATED 1", "503", "CREATED 1", "503", "503");
+  }
+
+  @Test
+  void withoutAMasterTheOtherItemsHaveTheTimeForManyBatches() {
+    fixture.nodes.getFirst().link.sendsRequests = false;
+    fixture.nodes.getFirst().link.receivesHeartbeatReplies = false;
+    WriteItem[] items = new WriteItem[1001];
+    Arrays.setAll(items, i -> createIndexItem("id" + i, "{'value':'" + "x".repeat(150) + "'}"));
+    items[0] = createIndexItem("first", "{'size':42}");
+
+    assertThat(writeItems(items)).filteredOn(success -> !success).hasSize(1);
   }
 }

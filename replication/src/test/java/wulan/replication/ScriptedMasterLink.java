@@ -44,6 +44,7 @@ final class ScriptedMasterLink implements ClusterView, MasterClient {
   boolean sendsRequests = true;
 
   boolean receivesStates = true;
+  boolean receivesHeartbeatReplies = true;
 
   /** The latest report, which stays unanswered unless a test calls its reply. */
   @Nullable CapacityReport lastCapacityReport;
@@ -106,7 +107,7 @@ final class ScriptedMasterLink implements ClusterView, MasterClient {
 
   @Override
   public boolean hasResponsiveMaster() {
-    return true;
+    return receivesHeartbeatReplies;
   }
 
   @Override

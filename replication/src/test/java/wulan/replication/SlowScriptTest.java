@@ -99,6 +99,26 @@ class SlowScriptTest extends WriteTestBase {
   }
 
   @Test
+  void releasesItsDocumentWhileItsNewFieldWaitsWithoutAMaster() {
+    primary.machine.setPoolStalled(Pool.SCRIPT, false);
+    primary.link.sendsRequests = false;
+    var slow =
+        fixture.startWrite(
+            primary, createScripted("slow", LOOP + "ctx._source.first = sum; " + APPEND));
+    fixture.runForMillis(200);
+    primary.link.receivesHeartbeatReplies = false;
+
+    var other = fixture.startWrite(primary, createIndexItem("slow", "b"));
+    fixture.runForMillis(500);
+    assertThat(fixture.getDocument("slow")).isEqualTo("b");
+
+    primary.link.sendsRequests = true;
+    assertThat(awaitResults(other)).containsExactly("UPDATED 2");
+    assertThat(awaitResults(slow)).containsExactly("UPDATED 3");
+    assertUpdateMemoryIsReleased();
+  }
+
+  @Test
   void releasesItsDocumentAtTheTimeoutOfItsRequest() {
     var slow = fixture.startWrite(primary, createScripted("slow", LOOP + APPEND));
     fixture.runForMillis(120_000);

@@ -84,10 +84,6 @@ final class WitnessTracker {
     updateWitnesses();
   }
 
-  /**
-   * The candidates are data nodes. If all of them are masters, the other masters are added: one
-   * failure could otherwise leave a voter with neither a witness nor all other voters.
-   */
   private void updateWitnesses() {
     Set<NodeAddress> onlineAddresses =
         state.nodes().values().stream()
@@ -102,26 +98,18 @@ final class WitnessTracker {
                         || (retainedProcesses.contains(node.identity())
                             && !onlineAddresses.contains(node.getAddress())))
             .toList();
-    List<NodeInfo> dataNodes = nodes.stream().filter(NodeInfo::dataNode).toList();
-    boolean onlyMastersHoldData =
-        !dataNodes.isEmpty() && dataNodes.stream().allMatch(NodeInfo::masterEligible);
-    List<NodeInfo> candidates =
-        nodes.stream()
-            .filter(node -> node.dataNode() || (onlyMastersHoldData && node.masterEligible()))
-            .toList();
+    List<NodeInfo> candidates = VoterWitnesses.selectCandidates(nodes);
     if (raft.isSoleVoter()
         && candidates.stream().allMatch(node -> node.getId().equals(state.masterId()))) {
       raft.retainWitnesses(state.term(), state.nodes().keySet());
       return;
-    } else if (dataNodes.isEmpty()) {
+    } else if (candidates.isEmpty()) {
       candidates = listStoppedDataNodes();
     }
     raft.setWitnesses(
         state.term(),
         candidates.stream()
-            .map(
-                node ->
-                    new WitnessCandidate(new Member(node.getId(), node.getAddress()), node.zone()))
+            .map(VoterWitnesses::createCandidate)
             .toList());
   }
 

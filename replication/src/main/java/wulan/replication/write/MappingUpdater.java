@@ -111,14 +111,37 @@ final class MappingUpdater {
             }));
   }
 
+  /**
+   * The items that need no new field must still have the time to be executed. So without a master,
+   * a request with several items waits for half of its remaining time.
+   */
   private void submitPatch(PendingWrite write, JsonNode patch, Callback<ClusterState> callback) {
-    // The items that need no new field must still have the time to be committed.
-    long deadlineNanos =
-        write.canFailItemsAlone() ? write.call.lastPartNanos : write.call.deadlineNanos;
+    if (!write.canFailItemsAlone()) {
+      submitPatch(patch, write.call.deadlineNanos - context.scheduler.getNanos(), callback);
+      return;
+    }
+    long halfNanos = (write.call.lastPartNanos - context.scheduler.getNanos()) / 2;
+    submitPatch(
+        patch,
+        halfNanos,
+        Callback.createCallback(
+            callback::onSuccess,
+            failure -> {
+              long remainingNanos = write.call.lastPartNanos - context.scheduler.getNanos();
+              if (failure.getFailure().isRetryable()
+                  && context.masterClient.hasResponsiveMaster()) {
+                submitPatch(patch, remainingNanos, callback);
+              } else {
+                callback.onFailure(failure);
+              }
+            }));
+  }
+
+  private void submitPatch(JsonNode patch, long timeoutNanos, Callback<ClusterState> callback) {
     context.masterClient.submitRequest(
         new PutMappingRequest(List.of(indexUuid), patch, true),
         MasterClient.Completion.APPLIED_LOCALLY,
-        Math.max(1, deadlineNanos - context.scheduler.getNanos()),
+        Math.max(1, timeoutNanos),
         callback);
   }
 

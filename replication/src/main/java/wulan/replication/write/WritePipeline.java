@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -422,8 +423,11 @@ public final class WritePipeline {
 
   private void updateMapping(
       PendingWrite write, WriteResolver.MappingNeeded needed, long mappingVersion) {
+    AtomicBoolean waiting = new AtomicBoolean(true);
+    releaseLockWithoutMaster(write, waiting);
     Runnable resume =
         () -> {
+          waiting.set(false);
           if (group.isClosed()) {
             refuseAsNotPrimary(write, "the term has ended on this node");
           } else {
@@ -445,6 +449,22 @@ public final class WritePipeline {
                 refuseWrite(write, failure.getFailure());
               }
             }));
+  }
+
+  /**
+   * Lets other writes of a script's document proceed if no master answers while the script is
+   * {@code waiting} for a new field. The script runs again afterwards.
+   */
+  private void releaseLockWithoutMaster(PendingWrite write, AtomicBoolean waiting) {
+    if (!waiting.get() || write.slowScript == null) {
+      return;
+    }
+    if (context.masterClient.hasResponsiveMaster()) {
+      context.scheduler.scheduleTask(
+          ReplicationContext.TICK_NANOS, () -> releaseLockWithoutMaster(write, waiting));
+    } else {
+      locks.releaseLock(write);
+    }
   }
 
   private void refuseAsNotPrimary(PendingWrite write, String reason) {

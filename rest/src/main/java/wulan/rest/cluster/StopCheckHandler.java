@@ -8,6 +8,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import wulan.api.document.WriteOptions;
+import wulan.master.service.VoterWitnesses;
 import wulan.replication.protocol.RequiredCopies;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.admin.ClusterWarnings;
@@ -84,9 +85,11 @@ public record StopCheckHandler(AdminContext context) implements RestHandler {
             .map(NodeInfo::getId)
             .collect(Collectors.toSet());
     List<String> reasons =
-        Stream.concat(
+        Stream.of(
                 checkVoters(state, selectedIds, remainingIds),
+                checkWitnesses(state, selectedIds, remainingIds),
                 checkShards(state, selectedIds, remainingIds))
+            .flatMap(stream -> stream)
             .toList();
     ObjectNode json = Json.createObject().put("safe", reasons.isEmpty());
     selectedNodes.stream()
@@ -108,6 +111,31 @@ public record StopCheckHandler(AdminContext context) implements RestHandler {
         ? Stream.of(
             "%d of %d voters would remain, so no master could be elected"
                 .formatted(remainingCount, voterCount))
+        : Stream.empty();
+  }
+
+  /** A voter commits only with all other voters, or with a write quorum of its witnesses. */
+  private static Stream<String> checkWitnesses(
+      ClusterState state, Set<NodeId> selectedIds, Set<NodeId> remainingIds) {
+    int voterCount = ClusterWarnings.listVoters(state).size();
+    List<NodeId> voterIds =
+        ClusterWarnings.listAvailableVoters(state).stream()
+            .map(NodeInfo::getId)
+            .filter(remainingIds::contains)
+            .toList();
+    long committingCount =
+        voterIds.stream()
+            .filter(voterId -> VoterWitnesses.keepsWriteQuorum(state, voterId, remainingIds))
+            .count();
+    boolean stopsOnlineNode =
+        Nodes.listOnlineNodes(state).stream().anyMatch(node -> selectedIds.contains(node.getId()));
+    return stopsOnlineNode
+            && voterIds.size() < voterCount
+            && 2 * voterIds.size() > voterCount
+            && 2 * committingCount <= voterCount
+        ? Stream.of(
+            "a voter and most of the data nodes that are witnesses of the others would be down, so"
+                + " no master could be elected; stop the data nodes first, one at a time")
         : Stream.empty();
   }
 

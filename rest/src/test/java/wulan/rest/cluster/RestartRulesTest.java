@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -60,6 +61,31 @@ class RestartRulesTest {
         .isEqualTo(expected);
   }
 
+  /** The nodes 1 to 3 are the masters, and 4 to 6 are their witnesses. */
+  @ParameterizedTest
+  @CsvSource({"1 4,true", "4 5,true", "1 4 5,false"})
+  void stopCheckRequiresAllVotersOrMostOfTheirWitnesses(String stoppedIds, boolean expectedSafe) {
+    StateBuilder builder = new StateBuilder(ClusterState.EMPTY);
+    List<Grantor> voters = new ArrayList<>();
+    for (int id = 1; id <= 6; id++) {
+      NodeInfo node = createNode(id, id <= 3);
+      builder.applyChange(new StateChange.PutNode(node));
+      if (node.masterEligible()) {
+        voters.add(Grantor.createGrantor(node.identity()));
+      }
+    }
+    GrantorGroup group = new GrantorGroup(GrantorGroup.Kind.VOTERS, voters, 1, 0);
+    builder.applyChange(new StateChange.PutGrantors(new GrantorTable(List.of(group), 0)));
+    ClusterState state = builder.getState();
+    List<NodeInfo> stoppedNodes =
+        Stream.of(stoppedIds.split(" "))
+            .map(id -> state.getNode(new NodeId(Long.parseLong(id))))
+            .toList();
+
+    assertThat(StopCheckHandler.renderCheck(state, stoppedNodes).path("safe").asBoolean())
+        .isEqualTo(expectedSafe);
+  }
+
   @Test
   void stopCheckDoesNotCountACopyOnASlowNode() {
     ClusterState state = createStateWithSlowReplica(true, false);
@@ -90,10 +116,10 @@ class RestartRulesTest {
   /** Returns one shard with its primary on node 1, and its replica on the slow node 2. */
   private static ClusterState createStateWithSlowReplica(boolean inSync, boolean primaryStops) {
     StateBuilder builder = new StateBuilder(ClusterState.EMPTY);
-    NodeInfo primary = createDataNode(1);
+    NodeInfo primary = createNode(1, false);
     builder.applyChange(
         new StateChange.PutNode(primaryStops ? primary.withShuttingDown() : primary));
-    builder.applyChange(new StateChange.PutNode(createDataNode(2).withSlow(true)));
+    builder.applyChange(new StateChange.PutNode(createNode(2, false).withSlow(true)));
     IndexMetadata index =
         new IndexMetadata(
             new IndexUuid(1), "listings", 1, 1, Settings.EMPTY, Mapping.EMPTY, new TreeMap<>());
@@ -107,9 +133,9 @@ class RestartRulesTest {
     return builder.getState();
   }
 
-  private static NodeInfo createDataNode(int id) {
+  private static NodeInfo createNode(int id, boolean master) {
     NodeAddress address = new NodeAddress("node-" + id, 9700);
     NodeIdentity identity = new NodeIdentity(new NodeId(id), 1, address);
-    return new NodeInfo(identity, "node-" + id, address, "", false, true, true, false);
+    return new NodeInfo(identity, "node-" + id, address, "", master, !master, true, false);
   }
 }

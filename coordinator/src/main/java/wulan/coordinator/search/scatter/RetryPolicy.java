@@ -45,6 +45,9 @@ public final class RetryPolicy {
   /** The wait in later passes, which covers the promotion of a new primary. */
   private static final long LONG_READ_WAIT_NANOS = Nanos.ofSeconds(3);
 
+  private static final Backoff FIRST_PASS_READ_WAITS =
+      new Backoff(SHORT_READ_WAIT_NANOS, LONG_READ_WAIT_NANOS);
+
   /**
    * A restarted copy can need the master to remove a silent one, which is slower under overload.
    */
@@ -111,10 +114,14 @@ public final class RetryPolicy {
     return Math.min(MAX_COPY_WAIT_NANOS, timeoutNanos / 4 * 3);
   }
 
-  /** Returns how long a node waits for its copies to become readable in one request. */
-  static long computeReadWaitNanos(int passNumber, long timeoutNanos) {
+  /**
+   * Returns how long a node waits for its copies to become readable in one request. A stalled
+   * request keeps the first pass from ending, so each repetition of refused ones doubles the wait.
+   */
+  static long computeReadWaitNanos(int passNumber, int refusalRetryCount, long timeoutNanos) {
     return Math.min(
-        timeoutNanos / 4, passNumber == 0 ? SHORT_READ_WAIT_NANOS : LONG_READ_WAIT_NANOS);
+        timeoutNanos / 4,
+        passNumber == 0 ? FIRST_PASS_READ_WAITS.computeDelayNanos(refusalRetryCount) : LONG_READ_WAIT_NANOS);
   }
 
   /** A node whose readers have only expired is asked again, which keeps its scores. */

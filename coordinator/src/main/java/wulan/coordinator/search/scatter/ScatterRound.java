@@ -277,7 +277,7 @@ public final class ScatterRound {
         new ShardsRequest(
             indices,
             plan.targets().contextId(),
-            RetryPolicy.computeReadWaitNanos(passNumber + refusalRetryCount, timeoutNanos),
+            RetryPolicy.computeReadWaitNanos(passNumber, refusalRetryCount, timeoutNanos),
             timeoutNanos,
             attempt.operation,
             tracker.getMinStateVersion(),
