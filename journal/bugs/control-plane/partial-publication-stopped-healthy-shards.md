@@ -6,7 +6,7 @@ With a running master, one stalled state connection did the same for 30 s. Relea
 **Cause.** A node fetched only the versions that its lease required. A change of a routing is required of few nodes, but a primary waits for the coordinator's version, and a replica for its primary's term.
 
 **Fix.** `PeerStateFetcher` fetches from any lease peer whose position is ahead: a holder from a grantor, and a grantor from a holder. It does so at once without a master, and otherwise after 1 s of lag, and it changes the source after a fetch without progress.
-A delta that does not continue the hash chain is discarded, because the peer can be from before a restore of the masters.
+A delta that does not continue the hash chain is discarded, because the peer can be from before a restore of the masters. A process at another address than its registered one is no source, because it can be a copied master.
 
 The first proposal, to fetch from the sender of a request that names a later version, would have halted a node in that case, and stream messages name no version. A bounded model showed both.
 Two cases were outside that model. A process that is offline in its own state starts no lease round, so without a master it now sends its position in a request that gives no lease.

@@ -6,6 +6,7 @@
 
 **Fix.** A witness that has stored nothing for 5 s counts as unreachable. After such a commit the limit is 0.5 s, until a client's change asks for a mark.
 With 5 s for each commit, the failover took over 25 s, because it needs several.
+The first version also gave up a witness that refused the mark, which let a copy of the master lead. `SoleMasterTest` caught that.
 
 **Cost.** Metadata changes answer `"acknowledged": false` meanwhile, as with a frozen witness.
 

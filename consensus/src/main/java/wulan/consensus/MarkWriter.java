@@ -15,14 +15,15 @@ import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
 import wulan.runtime.network.Lane;
 import wulan.runtime.network.NodeAddress;
+import wulan.runtime.network.Rpc;
 
 /**
  * Stores one witness mark, retrying until it is durable. The mark goes to every witness, and also
  * to the other voters once a witness has failed or is slow. Control loop only.
  *
  * <p>A sole voter reads all witnesses after a restart, so one of them suffices once the first
- * attempt has ended. It continues without a mark only if each witness is unreachable or
- * has a stalled disk.
+ * attempt has ended. It continues without a mark only if each witness is unreachable or has a
+ * stalled disk.
  */
 final class MarkWriter {
   private static final Logger LOGGER = LoggerFactory.getLogger(MarkWriter.class);
@@ -56,6 +57,11 @@ final class MarkWriter {
   private final Map<Member, Cancellable> probes = new LinkedHashMap<>();
   private final Set<Member> unreachableWitnesses = new HashSet<>();
 
+  /**
+   * These are not stalled. A refusal must hold up the write, because it can name a copied voter.
+   */
+  private final Set<NodeAddress> refusingAddresses = new HashSet<>();
+
   private MarkWriter(
       Lane lane,
       RaftLog log,
@@ -87,7 +93,8 @@ final class MarkWriter {
       boolean witnessesOffline,
       boolean previousSkipped,
       Consumer<MarkWriter> onStored) {
-    MarkWriter writer = new MarkWriter(lane, log, targets, sequence, witnessesOffline, previousSkipped, onStored);
+    MarkWriter writer =
+        new MarkWriter(lane, log, targets, sequence, witnessesOffline, previousSkipped, onStored);
     if (targets.witnesses().isEmpty()) {
       onStored.accept(writer);
     } else {
@@ -174,7 +181,8 @@ final class MarkWriter {
 
   private void recordProbe(Member witness, boolean reachable) {
     probes.remove(witness);
-    if (reachable && retryCount < stalledRetryCount) {
+    if (reachable
+        && (retryCount < stalledRetryCount || refusingAddresses.contains(witness.address()))) {
       unreachableWitnesses.remove(witness);
     } else {
       unreachableWitnesses.add(witness);
@@ -191,7 +199,10 @@ final class MarkWriter {
     Callback<MarkStore.Mark> callback =
         Callback.createCallback(
             mark -> handleReply(new Member(mark.holder(), address)),
-            _ -> {
+            failure -> {
+              if (!failure.hasType(Rpc.TIMEOUT)) {
+                refusingAddresses.add(address);
+              }
               calls.remove(address);
               if (retryCount == 0) {
                 retryWrite();

@@ -44,6 +44,7 @@ final class RaftStorage {
 
   /** Whether the last write has no mark, and no client has asked for one since. */
   private boolean previousSkipped;
+
   private @Nullable MarkWriter markWriter;
   private long syncedSequence;
 
@@ -128,7 +129,7 @@ final class RaftStorage {
     boolean marked = markedIndex >= Math.min(index, durableIndex);
     if (!marked && !writing) {
       previousSkipped = false; // A witness with a slow disk gets the full timeout.
-markDirty();
+      markDirty();
     }
     return marked;
   }

@@ -94,7 +94,8 @@ final class WitnessSelector {
    */
   private static void limitLargestDomain(List<NodeInfo> selected) {
     long zoneCount = selected.stream().map(NodeInfo::zone).distinct().count();
-    Function<NodeInfo, String> getDomain = zoneCount > 1 ? NodeInfo::zone : WitnessSelector::getHost;
+    Function<NodeInfo, String> getDomain =
+        zoneCount > 1 ? NodeInfo::zone : WitnessSelector::getHost;
     for (List<NodeInfo> domain :
         selected.stream().collect(Collectors.groupingBy(getDomain)).values()) {
       int surplusCount = 2 * domain.size() - selected.size();

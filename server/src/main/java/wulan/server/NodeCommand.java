@@ -43,7 +43,8 @@ final class NodeCommand implements Callable<Integer> {
     validateLogLevel(System.getenv("WULAN_LOG_LEVEL"));
     options.ownsProcess = true;
     NonBlockingLogStream log =
-        NonBlockingLogStream.startStream(new FileOutputStream(FileDescriptor.err), MAX_QUEUED_LOG_BYTES);
+        NonBlockingLogStream.startStream(
+            new FileOutputStream(FileDescriptor.err), MAX_QUEUED_LOG_BYTES);
     System.setErr(new PrintStream(log, false, System.err.charset()));
     // This hook has the error of a failed start. It runs beside the next one.
     Runtime.getRuntime().addShutdownHook(new Thread(() -> log.awaitDrain(LOG_DRAIN_TIMEOUT)));

@@ -297,7 +297,7 @@ public final class NodeOptions {
 
   private boolean hasShardCopies() throws IOException {
     try (Stream<Path> copies = Files.list(dataDirectory.resolve("shards"))) {
-      return copies.findAny().isPresent();
+      return copies.anyMatch(path -> !path.endsWith("shared")); // Those indexes are derived.
     } catch (NoSuchFileException _) {
       return false;
     }

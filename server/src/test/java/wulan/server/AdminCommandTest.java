@@ -79,6 +79,8 @@ class AdminCommandTest {
       cluster.stopNode(1);
       cluster.waitForGreen();
       assertThat(runAdmin(cluster, "forget", "node-1")).isZero();
+      assertThat(cluster.sendOk("GET", "/_cluster/settings", null).toString())
+          .doesNotContain("node-1");
       assertThat(runAdmin(cluster, "drain", "--undo", "node-1")).isZero();
       assertThat(cluster.sendOk("GET", "/_cluster/settings", null).path("persistent")).isEmpty();
       assertThat(cluster.sendOk("GET", "/_cat/shards?format=json", null).findValuesAsText("node"))

@@ -258,8 +258,7 @@ class OperatorRecoveryTest {
     assertThat(runForceMaster("--first-term=" + usedTerm)).isZero();
     cluster.startNode(0);
 
-    TestCluster.waitUntil(
-        () -> fetchHealth("local=true", 1).toString().contains("--first-term"));
+    TestCluster.waitUntil(() -> fetchHealth("local=true", 1).toString().contains("--first-term"));
     assertThat(forceMaster("--first-term=" + (usedTerm + 1_000_000))).isZero();
     assertThat(countListings()).isEqualTo(11);
   }
@@ -282,7 +281,8 @@ class OperatorRecoveryTest {
     return Wulan.createCommandLine()
         .execute(
             Stream.concat(
-                    Stream.of("admin", "force-master", "--data-dir", dataDirectory, "--accept-data-loss"),
+                    Stream.of(
+                        "admin", "force-master", "--data-dir", dataDirectory, "--accept-data-loss"),
                     Stream.of(options))
                 .toArray(String[]::new));
   }

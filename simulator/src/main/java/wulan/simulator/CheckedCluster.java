@@ -238,7 +238,9 @@ final class CheckedCluster {
           routing.listActiveCopies(state).stream().filter(copy -> !copy.equals(primary)).toList();
       if (primary != null && !replicas.isEmpty()) {
         admin.submitRequest(
-            cluster.getNode(requireNonNull(state.getNode(primary.nodeId())).getAddress()).getProcess(),
+            cluster
+                .getNode(requireNonNull(state.getNode(primary.nodeId())).getAddress())
+                .getProcess(),
             new HandOverRequest(shardId, routing.primaryTerm(), replicas.getFirst().allocationId()),
             _ -> {});
       }

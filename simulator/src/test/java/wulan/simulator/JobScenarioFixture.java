@@ -21,7 +21,6 @@ import wulan.jobs.JobParameters;
 import wulan.jobs.JobService;
 import wulan.jobs.JobSummary;
 import wulan.lease.LeaseReply;
-import wulan.master.protocol.Publication;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Json;

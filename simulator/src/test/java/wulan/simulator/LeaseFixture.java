@@ -12,7 +12,6 @@ import wulan.api.search.Hit;
 import wulan.api.search.SearchResponse;
 import wulan.api.write.WriteResult;
 import wulan.coordinator.search.routing.Preference;
-import wulan.master.protocol.Publication;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;

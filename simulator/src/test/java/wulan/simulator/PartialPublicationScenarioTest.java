@@ -84,7 +84,10 @@ class PartialPublicationScenarioTest {
         new HandOverRequest(
             new ShardId(fixture.index.uuid(), 0),
             fixture.getRouting().primaryTerm(),
-            fixture.getRouting().findCopy(fixture.getNodeInfo(fixture.replica).getId()).allocationId()),
+            fixture
+                .getRouting()
+                .findCopy(fixture.getNodeInfo(fixture.replica).getId())
+                .allocationId()),
         _ -> {});
     fixture.simulation.runFor(Nanos.ofMillis(300));
 
@@ -108,7 +111,10 @@ class PartialPublicationScenarioTest {
         fixture.primary.getProcess(),
         new MoveCopyRequest(
             new ShardId(fixture.index.uuid(), 0),
-            fixture.getRouting().findCopy(fixture.getNodeInfo(fixture.replica).getId()).allocationId(),
+            fixture
+                .getRouting()
+                .findCopy(fixture.getNodeInfo(fixture.replica).getId())
+                .allocationId(),
             fixture.getNodeInfo(target).getId()),
         _ -> {});
     fixture.simulation.runFor(Nanos.ofSeconds(1));

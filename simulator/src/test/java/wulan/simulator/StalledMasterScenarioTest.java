@@ -27,7 +27,8 @@ class StalledMasterScenarioTest {
 
     fixture.stopNode(fixture.primary);
 
-    assertThat(fixture.awaitSeqNo(fixture.startWrite(fixture.replica), Nanos.ofSeconds(10))).isOne();
+    assertThat(fixture.awaitSeqNo(fixture.startWrite(fixture.replica), Nanos.ofSeconds(10)))
+        .isOne();
     fixture.verifyGuarantees();
   }
 
@@ -67,13 +68,21 @@ class StalledMasterScenarioTest {
         new CheckedCluster(
             new Simulation(1),
             new ClusterShape(
-                1, 2, true, 1, shape.replication(), shape.storeModel(), shape.entriesPerSnapshot()));
+                1,
+                2,
+                true,
+                1,
+                shape.replication(),
+                shape.storeModel(),
+                shape.entriesPerSnapshot()));
     List<IndexMetadata> indices = new ArrayList<>();
     checked.supervisor.superviseNodes();
     checked.waitUntilGreen(_ -> true);
     SimulatedNode master = checked.cluster.listMasters().getFirst();
     checked.admin.createIndex(
-        master.getProcess(), checked.admin.describeIndex("listings", 2, 1, Settings.EMPTY), indices::add);
+        master.getProcess(),
+        checked.admin.describeIndex("listings", 2, 1, Settings.EMPTY),
+        indices::add);
     checked.waitUntilGreen(_ -> true);
     SteadyLoad load = new SteadyLoad(checked, indices.getFirst(), List.of(master), 5);
     SimulatedMachine witness = checked.cluster.listDataNodes().getLast().getMachine();

@@ -17,7 +17,8 @@ import wulan.transport.EventLoops.Polling;
 /** A {@link Scheduler} on the Netty event loop that also serves its lanes' sockets. */
 public final class LoopScheduler implements Scheduler {
   private static final long CLOCK_ORIGIN_NANOS = System.nanoTime() - Nanos.ofSeconds(1_000_000);
-  private static final long LEASE_CLOCK_ORIGIN_NANOS = BootClock.readNanos() - Nanos.ofSeconds(1_000_000);
+  private static final long LEASE_CLOCK_ORIGIN_NANOS =
+      BootClock.readNanos() - Nanos.ofSeconds(1_000_000);
 
   private final DetachableEventLoop loop;
   private final Consumer<Throwable> defectHandler;

@@ -20,9 +20,9 @@ import wulan.state.shard.PrimaryTerms;
  * The latest state that this data directory has applied as a member of its cluster. Masters that
  * lack it have lost committed versions, and would reuse primary terms and miss indices.
  *
- * <p>The generation of this position is the highest primary term, mapping version or generation that
- * the directory has applied. So only a rollback that passes all of them admits the node, whatever
- * the clock of {@code force-master} was.
+ * <p>The generation of this position is the highest primary term, mapping version or generation
+ * that the directory has applied. So only a rollback that passes all of them admits the node,
+ * whatever the clock of {@code force-master} was.
  *
  * <p>It is written in the background, so that a slow or full disk never delays a state. State loop
  * only, unless noted.

@@ -38,7 +38,10 @@ final class LeaseService {
   private boolean fetchScheduled;
 
   LeaseService(
-      NodeRuntime runtime, StateApplier applier, LeasedClusterView view, BooleanSupplier hasMaster) {
+      NodeRuntime runtime,
+      StateApplier applier,
+      LeasedClusterView view,
+      BooleanSupplier hasMaster) {
     this.hasMaster = hasMaster;
     this.lane = runtime.getLane(Lane.Kind.CONTROL);
     this.applier = applier;
@@ -150,8 +153,10 @@ final class LeaseService {
   }
 
   private void recordPosition(NodeIdentity sender, StateLineage.Position position) {
-    // A process gets its first state from a master, which checks the position on its disk.
-    if (view.getState().version() > 0 && !sender.equals(identity)) {
+    // The view is empty until this process has joined through a master, which checks its disk. A
+    // process at another address can be a copy of a master, with a history of its own.
+    if (Grantor.createGrantor(sender).findNode(view.getState()) != null
+        && !sender.equals(identity)) {
       peerFetcher.recordPosition(
           sender.address(),
           position,

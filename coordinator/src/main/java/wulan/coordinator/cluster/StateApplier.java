@@ -29,7 +29,8 @@ import wulan.state.node.NodeInfo;
 
 /**
  * Applies committed deltas in version order, whoever sends them, and hands each state to the data
- * loop. Stops the node if a published delta does not continue its hash chain. State loop only, unless noted.
+ * loop. Stops the node if a published delta does not continue its hash chain. State loop only,
+ * unless noted.
  */
 final class StateApplier {
   private static final long RELAY_TIMEOUT_NANOS = Nanos.ofMillis(200);
@@ -69,7 +70,10 @@ final class StateApplier {
   private volatile Counters counters = new Counters(0, 0, 0);
 
   StateApplier(
-      NodeRuntime runtime, MembershipFile membership, LeasedClusterView view, BooleanSupplier hasMaster)
+      NodeRuntime runtime,
+      MembershipFile membership,
+      LeasedClusterView view,
+      BooleanSupplier hasMaster)
       throws IOException {
     this.hasMaster = hasMaster;
     appliedPosition = new AppliedPositionFile(runtime);
@@ -300,7 +304,8 @@ final class StateApplier {
   private void acknowledgePublication(NodeIdentity sender) {
     runAfterDataLoop(
         () -> {
-          lane.network().sendMessage(sender.address(), new Publication.Applied(getVisibleVersion()));
+          lane.network()
+              .sendMessage(sender.address(), new Publication.Applied(getVisibleVersion()));
           progressListener.run();
         });
   }

@@ -259,6 +259,23 @@ class JoinRefusalTest {
   }
 
   @Test
+  void electedMasterThatCannotJoinHandsOver() {
+    Node leader = cluster.awaitLeader();
+    Node refused = cluster.listFollowers().getFirst();
+    refused.machine.killProcess();
+    refused.clusterName = "mistyped";
+    refused.startNode();
+    cluster.runSeconds(5);
+    leader.master.transferMastership(() -> {});
+    cluster.runUntil(refused::isLeader);
+    leader.machine.killProcess();
+
+    cluster.runSeconds(15);
+
+    assertThat(cluster.awaitLeader()).isNotSameAs(refused);
+  }
+
+  @Test
   void operatorAcceptsTheLossOfVersions() throws IOException {
     restoreMasterBackups();
     assertRefused(target, "which the masters have lost");

@@ -149,8 +149,7 @@ class LeaseVoterChangeTest {
     MoveConsent.confirmMove(moved.machine.getDisk().getRoot(), original.getId());
     moved.listedMasters = List.of(moved.getAddress());
     // No version is acknowledged while the original is still registered as stopped.
-    Cancellable filter =
-        cluster.network.addFilter((_, _, message) -> !carriesState(message));
+    Cancellable filter = cluster.network.addFilter((_, _, message) -> !carriesState(message));
     moved.startNode();
     cluster.runUntil(() -> moved.seesOnline(moved));
     cluster.dataNodes.getLast().machine.setPaused(true);

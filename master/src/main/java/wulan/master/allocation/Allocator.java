@@ -74,7 +74,7 @@ public final class Allocator implements MasterComponent {
         new CopyScheduler(
             tracker, rules, assessor, selector, reservations, vacancies, pacer, scheduler);
     condition = new ClusterCondition(context, tracker, rules);
-    replicaExpander = new ReplicaExpander(tracker);
+    replicaExpander = new ReplicaExpander(tracker, rules);
     adviser = new ReplicaAdviser(tracker, model);
     rebalancer =
         new Rebalancer(tracker, rules, model, groupSelector, pacer, selector, condition, vacancies);
@@ -165,6 +165,7 @@ public final class Allocator implements MasterComponent {
     ClusterState state = tracker.getState();
     long nowNanos = scheduler.getNanos();
     condition.updateCondition();
+    tracker.markBlockedShardsDirty();
     rebalancer.drainFullDisks();
     searchLoads.advanceWindow(state, rules.getAvailableNodes().size(), nowNanos);
     pacer.advanceWindow(rules.getAvailableNodes().size(), nowNanos);

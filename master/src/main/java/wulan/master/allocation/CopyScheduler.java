@@ -103,6 +103,10 @@ final class CopyScheduler {
   private void reconcileShard(TrackedShard shard) {
     ShardDemand demand = assessor.assessShard(shard);
     while (demand instanceof ShardDemand.RetireCopy(var copy) && tracker.retireCopy(shard, copy)) {
+      if (copy.node().disk.isAtFloodStage()) {
+        shard.lastFailedNode =
+            copy.node().getId(); // Its remaining files must not attract the copy.
+      }
       demand = assessor.assessShard(shard);
     }
     boolean replacesCopy =
@@ -182,6 +186,17 @@ final class CopyScheduler {
         && tracker.getShards(index.uuid()).stream()
             .allMatch(other -> other.isNew() && other.copies.isEmpty())) {
       groupPlanner.allocateIndex(index, layout);
+    }
+    if (shard.copies.isEmpty() && rules.getNodeLimit(index.uuid()) < Integer.MAX_VALUE) {
+      // No replica may take the last slot of another shard's primary.
+      for (TrackedShard other : tracker.getShards(index.uuid())) {
+        if (other.isNew()
+            && other.copies.isEmpty()
+            && assessor.assessShard(other) instanceof ShardDemand.AddCopy
+            && !addNewCopy(other)) {
+          break;
+        }
+      }
     }
     while (assessor.assessShard(shard) instanceof ShardDemand.AddCopy) {
       if (!addNewCopy(shard)) {

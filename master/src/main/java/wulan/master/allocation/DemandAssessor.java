@@ -49,7 +49,11 @@ final class DemandAssessor {
     IndexMetadata index = tracker.getMetadata(shard.id.index());
     List<TrackedShard.Copy> copies = shard.listStayingCopies();
     TrackedShard.Copy uselessCopy =
-        shard.findCopy(copy -> isUseless(shard, copy) || isObsoleteRebuild(shard, copy));
+        shard.findCopy(
+            copy ->
+                isUseless(shard, copy)
+                    || isObsoleteRebuild(shard, copy)
+                    || isBlockedByDisk(shard, copy));
     if (uselessCopy != null) {
       return new ShardDemand.RetireCopy(uselessCopy);
     }
@@ -75,7 +79,8 @@ final class DemandAssessor {
     for (TrackedShard.Copy copy : shard.listStayingCopies()) {
       if (copy.node().hasFailed()) {
         long dueNanos =
-            computeRebuildNanos(copy.node(), index) - computeHeadStartNanos(shard, copy, index);
+            rules.computeRebuildNanos(copy.node(), index)
+                - computeHeadStartNanos(shard, copy, index);
         if (copy.active()) {
           dueNanos = Math.min(dueNanos, copy.node().failedSinceNanos + SLOW_COPY_DELAY_NANOS);
         }
@@ -126,9 +131,24 @@ final class DemandAssessor {
     TrackedNode node = copy.node();
     return node.hasFailed()
         ? shard.sizeBytes < MIN_RESUMED_BYTES
-            || computeRebuildNanos(node, tracker.getMetadata(shard.id.index()))
+            || rules.computeRebuildNanos(node, tracker.getMetadata(shard.id.index()))
                 <= scheduler.getNanos()
         : !node.info.dataNode() || node.excluded;
+  }
+
+  /**
+   * Returns whether {@code copy} is out of sync at the flood stage, where it receives nothing, and
+   * another node can take it. It would otherwise keep a recovery slot of its primary forever.
+   */
+  private boolean isBlockedByDisk(TrackedShard shard, TrackedShard.Copy copy) {
+    return copy.node().disk.isAtFloodStage()
+        && !copy.node().hasFailed()
+        && !copy.routing().isInSync()
+        && !shard.isNew()
+        && ClusterSettings.ALLOCATION_ENABLE.getValue(tracker.getState()).equals("all")
+        && rules.getAvailableNodes().stream()
+            .map(rules.createTargetTest(shard, copy))
+            .anyMatch(Objects::isNull);
   }
 
   private static boolean isUnfinished(TrackedShard shard, TrackedShard.Copy copy) {
@@ -150,6 +170,7 @@ final class DemandAssessor {
         && replaced != null
         && replaced.rebuilt()
         && replaced.node().isAvailable()
+        && !replaced.node().disk.isAtFloodStage()
         && rules.findEvictionReason(shard, replaced) == null;
   }
 
@@ -191,12 +212,5 @@ final class DemandAssessor {
     }
     long bytesPerSecond = ClusterSettings.BACKGROUND_BYTES_PER_SECOND.getValue(tracker.getState());
     return Math.min(MAX_HEAD_START_NANOS, Nanos.ofSeconds(shard.sizeBytes / bytesPerSecond));
-  }
-
-  /** A node whose address now has another node ID has lost its disk, and is not waited for. */
-  private long computeRebuildNanos(TrackedNode failedNode, IndexMetadata index) {
-    boolean replaced = rules.hasAvailableNodeAt(failedNode.info.getAddress());
-    return failedNode.failedSinceNanos
-        + (replaced ? 0 : IndexSettings.NODE_LEFT_DELAY.getValue(index.settings()));
   }
 }

@@ -22,6 +22,7 @@ final class NodeDisk {
   Map<ShardId, Long> unassignedBytesByShard = Map.of();
 
   private long totalBytes;
+  private boolean floodStage;
   private long lowHeadroomBytes = Long.MAX_VALUE;
   private long highHeadroomBytes = Long.MAX_VALUE;
 
@@ -34,6 +35,14 @@ final class NodeDisk {
   /** Returns the size of the disk, or 0 if it is unknown. */
   long getTotalBytes() {
     return totalBytes;
+  }
+
+  boolean isAtFloodStage() {
+    return floodStage;
+  }
+
+  void setFloodStage(boolean newFloodStage) {
+    floodStage = newFloodStage;
   }
 
   boolean isAboveLowWatermark() {

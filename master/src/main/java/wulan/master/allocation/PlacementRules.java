@@ -89,8 +89,11 @@ final class PlacementRules {
     return true;
   }
 
-  boolean hasAvailableNodeAt(NodeAddress address) {
-    return availableAddresses.contains(address);
+  /** A node whose address now has another node ID has lost its disk, and is not waited for. */
+  long computeRebuildNanos(TrackedNode failedNode, IndexMetadata index) {
+    boolean replaced = availableAddresses.contains(failedNode.info.getAddress());
+    return failedNode.failedSinceNanos
+        + (replaced ? 0 : IndexSettings.NODE_LEFT_DELAY.getValue(index.settings()));
   }
 
   List<TrackedNode> getAvailableNodes() {
@@ -222,6 +225,8 @@ final class PlacementRules {
     boolean spaceFreed = false;
     for (TrackedNode node : tracker.getNodes()) {
       NodeReport report = enabled ? context.getNodeReport(node.getId()) : null;
+      node.disk.setFloodStage(
+          report != null && ClusterSettings.computeWritableBytes(state, report.diskUsage()) < 0);
       spaceFreed |=
           node.disk.updateUsage(
               report == null ? null : report.diskUsage(),

@@ -263,6 +263,15 @@ final class PlacementTracker {
     }
   }
 
+  /** Reassesses the shards of each node whose copies cannot catch up, because its disk is full. */
+  void markBlockedShardsDirty() {
+    for (TrackedNode node : nodes.values()) {
+      if (node.disk.isAtFloodStage() && !collectOutOfSyncIds(node).isEmpty()) {
+        node.shards.forEach(this::markDirty);
+      }
+    }
+  }
+
   private Set<Long> collectOutOfSyncIds(TrackedNode node) {
     return node.shards.stream()
         .flatMap(shardId -> requireNonNull(findShard(shardId)).copies.stream())

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.Set;
 import java.util.TreeSet;
 import wulan.master.ChangeCursor;
+import wulan.master.CopyLimit;
 import wulan.runtime.IndexUuid;
 import wulan.state.ClusterState;
 import wulan.state.StateBuilder;
@@ -17,12 +18,14 @@ import wulan.state.index.ReplicaRange;
 /** Sets the replica counts of the indices that have {@link IndexSettings#AUTO_EXPAND_REPLICAS}. */
 final class ReplicaExpander {
   private final PlacementTracker tracker;
+  private final PlacementRules rules;
   private final ChangeCursor cursor = new ChangeCursor();
   private final Set<IndexUuid> expandedIndices = new TreeSet<>();
   private boolean initialized;
 
-  ReplicaExpander(PlacementTracker tracker) {
+  ReplicaExpander(PlacementTracker tracker, PlacementRules rules) {
     this.tracker = tracker;
+    this.rules = rules;
   }
 
   void postponeChanges(StateBuilder builder) {
@@ -57,6 +60,11 @@ final class ReplicaExpander {
       expandedIndices.add(uuid);
       IndexMetadata metadata = requireNonNull(index).metadata();
       int replicaCount = computeReplicaCount(metadata, range, nowNanos);
+      if (replicaCount > Math.max(metadata.replicaCount(), range.minCount())) {
+        long freeCount = CopyLimit.countFreeCopies(builder.getState()) / metadata.shardCount();
+        int currentCount = Math.max(metadata.replicaCount(), range.minCount());
+        replicaCount = Math.clamp(currentCount + freeCount, currentCount, replicaCount);
+      }
       if (replicaCount != metadata.replicaCount()) {
         builder.applyChange(new StateChange.PutIndex(metadata.withReplicaCount(replicaCount)));
       }
@@ -68,12 +76,11 @@ final class ReplicaExpander {
    * rebuilt, so that a restart discards no copy. The result leaves enough copies for a write.
    */
   private int computeReplicaCount(IndexMetadata index, ReplicaRange range, long nowNanos) {
-    long delayNanos = IndexSettings.NODE_LEFT_DELAY.getValue(index.settings());
     int nodeCount = 0;
     for (TrackedNode node : tracker.getNodes()) {
       boolean awaited =
           node.groups.containsKey(index.uuid())
-              && (!node.hasFailed() || nowNanos - node.failedSinceNanos < delayNanos);
+              && (!node.hasFailed() || nowNanos < rules.computeRebuildNanos(node, index));
       if (node.isAvailable() || (awaited && node.info.dataNode() && !node.excluded)) {
         nodeCount++;
       }

@@ -2,20 +2,16 @@ package wulan.master.metadata;
 
 import java.util.List;
 import java.util.function.Function;
+import wulan.master.CopyLimit;
 import wulan.master.DeferredRequestException;
 import wulan.master.MasterContext;
 import wulan.runtime.Unit;
-import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexNames;
-import wulan.state.index.IndexSettings;
 import wulan.state.index.IndexValidator;
-import wulan.state.index.ReplicaRange;
-import wulan.state.node.NodeInfo;
-import wulan.state.settings.ClusterSettings;
 import wulan.state.settings.Settings;
 
 /** The conditions under which the cluster state takes a new index. */
@@ -68,7 +64,7 @@ public final class IndexCreation {
 
   /** Adds an index to {@code trial}, which the caller discards if this throws. */
   static void addIndex(StateBuilder trial, IndexMetadata metadata) {
-    checkShardLimit(trial.getState(), countLimitedCopies(metadata));
+    CopyLimit.checkAddition(trial.getState(), CopyLimit.countCopies(metadata));
     trial.applyChange(new StateChange.PutIndex(metadata));
     AliasUpdate.validateAliases(trial.getState(), metadata.aliases().keySet());
   }
@@ -81,33 +77,5 @@ public final class IndexCreation {
       throw IndexNames.createInvalidIndexName(index.name(), "already exists as alias");
     }
     AliasUpdate.validateAliases(state, index.aliases().keySet());
-  }
-
-  /** Returns the copies of {@code index}, once its replica count has reached its range. */
-  static long countLimitedCopies(IndexMetadata index) {
-    int minReplicaCount =
-        IndexSettings.AUTO_EXPAND_REPLICAS
-            .getValue(index.settings())
-            .map(ReplicaRange::minCount)
-            .orElse(0);
-    return Math.max(index.getCopyCount(), index.shardCount() * (1L + minReplicaCount));
-  }
-
-  static void checkShardLimit(ClusterState state, long addedCopyCount) {
-    long dataNodeCount = state.nodes().values().stream().filter(NodeInfo::dataNode).count();
-    long limit = Math.max(1, dataNodeCount) * ClusterSettings.MAX_SHARDS_PER_NODE.getValue(state);
-    long copyCount =
-        state.indices().values().stream()
-            .mapToLong(index -> countLimitedCopies(index.metadata()))
-            .sum();
-    if (addedCopyCount > 0 && copyCount + addedCopyCount > limit) {
-      throw new WulanException(
-          400,
-          "validation_exception",
-          ("Validation Failed: 1: this action would add [%s] total shards, but this cluster"
-                  + " currently has [%s]/[%s] maximum shards open; see [%s];")
-              .formatted(
-                  addedCopyCount, copyCount, limit, ClusterSettings.MAX_SHARDS_PER_NODE.key()));
-    }
   }
 }

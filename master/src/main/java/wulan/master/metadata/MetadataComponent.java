@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import wulan.master.CopyLimit;
 import wulan.master.DeclaredZones;
 import wulan.master.MasterComponent;
 import wulan.master.MasterContext;
@@ -251,12 +252,11 @@ public final class MetadataComponent implements MasterComponent {
       if (!update.updated.equals(update.previous)) {
 
         addedCopyCount +=
-            IndexCreation.countLimitedCopies(update.updated)
-                - IndexCreation.countLimitedCopies(update.previous);
+            CopyLimit.countCopies(update.updated) - CopyLimit.countCopies(update.previous);
         changes.add(new StateChange.PutIndex(update.updated));
       }
     }
-    IndexCreation.checkShardLimit(state, addedCopyCount);
+    CopyLimit.checkAddition(state, addedCopyCount);
     return changes;
   }
 

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +31,9 @@ final class HeartbeatServer {
   private static final Logger LOGGER = LoggerFactory.getLogger(HeartbeatServer.class);
   private static final long WARNING_INTERVAL_NANOS = Nanos.ofSeconds(10);
   private static final int PROBE_INTERVAL_TICKS = 20;
+  private static final int MAX_UNJOINED_CHECK_COUNT = 2;
   private static final int STALLED_STATE_LOOP_TICKS = 50;
+  private final NodeIdentity identity;
   private final Lane lane;
   private final Scheduler stateLoop;
   private final RaftNode raft;
@@ -56,6 +59,7 @@ final class HeartbeatServer {
 
     boolean forwarding;
     long nextWarningNanos;
+    int unjoinedCheckCount;
 
     Session(MasterTerm masterTerm, ClusterState state, long nowNanos, FailureDetector detector) {
       this.term = state.term();
@@ -78,6 +82,7 @@ final class HeartbeatServer {
   HeartbeatServer(
       NodeRuntime runtime, RaftNode raft, ReachSurvey reachSurvey, List<NodeAddress> masters) {
     this.masters = masters;
+    this.identity = runtime.getIdentity();
     this.lane = runtime.getLane(Lane.Kind.CONTROL);
     this.stateLoop = runtime.getLane(Lane.Kind.STATE).scheduler();
     this.raft = raft;
@@ -142,7 +147,25 @@ final class HeartbeatServer {
       forwardHeartbeats(session);
       if (session.detector.getTick() % PROBE_INTERVAL_TICKS == 0) {
         probeOfflineMasters(session.state);
+        handOverIfRefused(session);
       }
+    }
+  }
+
+  /** A process that cannot join, as with an undeclared zone, gets no state and runs no snapshot. */
+  private void handOverIfRefused(Session current) {
+    boolean joined = current.state.findProcess(identity) != null;
+    current.unjoinedCheckCount = joined ? 0 : current.unjoinedCheckCount + 1;
+    List<NodeAddress> successors =
+        raft.listVoters().stream()
+            .flatMap(voter -> Stream.ofNullable(current.state.getNode(voter.id())))
+            .filter(
+                node ->
+                    node.online() && !node.shuttingDown() && !node.getId().equals(identity.id()))
+            .map(NodeInfo::getAddress)
+            .toList();
+    if (current.unjoinedCheckCount > MAX_UNJOINED_CHECK_COUNT && !successors.isEmpty()) {
+      raft.offerLeadership(successors.get(current.unjoinedCheckCount % successors.size()));
     }
   }
 
@@ -183,7 +206,9 @@ final class HeartbeatServer {
       reachSurvey.handleMisdirectedHeartbeat(sender);
       return;
     }
-    if (raft.getConfirmedNanos(current.term) == 0 || current.state.initialName().isEmpty() || raft.isCommitStalled()) {
+    if (raft.getConfirmedNanos(current.term) == 0
+        || current.state.initialName().isEmpty()
+        || raft.isCommitStalled()) {
       return;
     }
     ClusterState state = current.state;

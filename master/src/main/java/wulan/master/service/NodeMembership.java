@@ -37,6 +37,7 @@ import wulan.state.node.NodeInfo;
 import wulan.state.node.NodeProblems;
 import wulan.state.node.RecordShutdownRequest;
 import wulan.state.node.ReportProblemsRequest;
+import wulan.state.settings.ClusterSettings;
 import wulan.state.shard.AnnounceRemovalRequest;
 
 /** Decides the changes to the registered nodes: joins, offline marks and removals. */
@@ -142,7 +143,7 @@ final class NodeMembership implements MasterComponent {
           new TreeSet<>(forget.nodeIds())
               .stream()
                   .filter(builder.getState().nodes()::containsKey)
-                  .forEach(nodeId -> forgetNode(builder, nodeId));
+                  .forEach(nodeId -> forgetNodeAndDrain(builder, nodeId));
       case ConfirmStoppedRequest confirmation ->
           confirmation.resolveNodes(builder.getState()).forEach(node -> recordStop(builder, node));
       case RecordShutdownRequest(BootSummary summary) -> {
@@ -395,6 +396,17 @@ final class NodeMembership implements MasterComponent {
         new StateChange.PutNode(node.withStatus(false, builder.getBaseState().version() + 1)));
   }
 
+  /** A later node with the same name, as a stateful set creates it, is not drained. */
+  private static void forgetNodeAndDrain(StateBuilder builder, NodeId nodeId) {
+    String name = requireNonNull(builder.getState().getNode(nodeId)).name();
+    forgetNode(builder, nodeId);
+    ClusterState state = builder.getState();
+    if (ClusterSettings.EXCLUDED_NAMES.getValue(state).contains(name)
+        && state.nodes().values().stream().noneMatch(node -> node.name().equals(name))) {
+      builder.applyChange(new ExcludeNodeRequest(name, false).computeChange(state));
+    }
+  }
+
   private static void forgetNode(StateBuilder builder, NodeId nodeId) {
     LOGGER.info(
         "forgetting node {} ({})",
@@ -406,6 +418,7 @@ final class NodeMembership implements MasterComponent {
   private static boolean holdsFiles(ClusterState state, NodeId nodeId) {
     return state.indices().values().stream()
         .flatMap(index -> index.shards().stream())
-        .anyMatch(shard -> shard.findCopy(nodeId) != null || shard.findRetainedFiles(nodeId) != null);
+        .anyMatch(
+            shard -> shard.findCopy(nodeId) != null || shard.findRetainedFiles(nodeId) != null);
   }
 }

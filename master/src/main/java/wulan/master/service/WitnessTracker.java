@@ -5,9 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import wulan.consensus.Member;
 import wulan.consensus.RaftNode;
-import wulan.consensus.WitnessCandidate;
 import wulan.runtime.Callback;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
@@ -107,10 +105,7 @@ final class WitnessTracker {
       candidates = listStoppedDataNodes();
     }
     raft.setWitnesses(
-        state.term(),
-        candidates.stream()
-            .map(VoterWitnesses::createCandidate)
-            .toList());
+        state.term(), candidates.stream().map(VoterWitnesses::createCandidate).toList());
   }
 
   /**

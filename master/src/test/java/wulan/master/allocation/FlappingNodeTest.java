@@ -50,6 +50,25 @@ class FlappingNodeTest {
     assertThat(master.recoveryCount > 0).isEqualTo(!catchesUp);
   }
 
+  /** A primary sends nothing to such a copy, so it would never catch up. */
+  @ParameterizedTest
+  @CsvSource({"92,false", "96,true"})
+  void staleCopiesAreRebuiltOnlyIfTheirNodeIsAtTheFloodStage(int usedPercent, boolean rebuilt) {
+    ModelMaster master = new ModelMaster(1);
+    master.putClusterSetting(ClusterSettings.REBALANCE_ENABLE.key(), "none");
+    NodeInfo node = master.addNodes(4, 1).getFirst();
+    master.createIndex("listings", 8, 1);
+    master.restartNode(node);
+
+    master.setDiskUsage(node, usedPercent);
+    for (int second = 0; second < 3; second++) {
+      master.advanceClock(Nanos.ofSeconds(1));
+    }
+
+    assertThat(Placements.countCopies(master.getState(), node)).isEqualTo(rebuilt ? 0 : 4);
+    assertThat(master.recoveryCount).isEqualTo(rebuilt ? 4 : 0);
+  }
+
   /** Takes the replicas on {@code node} out of their in-sync sets, as a write does. */
   private static void removeReplicas(StateBuilder builder, NodeInfo node) {
     for (ShardId shardId : builder.getState().listShardIds()) {

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.codec.FormatVersions;
+import wulan.state.ClusterState;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexSettings;
 import wulan.state.node.NodeInfo;
@@ -79,6 +80,43 @@ class PlacementSettingsTest {
     assertSettledReplicaCount(index, nodeCount - 2);
     assertThat(Placements.countCopies(master.getState(), drainedNode)).isZero();
     assertThat(master.recoveryCount).isZero();
+  }
+
+  @Test
+  void nodeThatReturnsWithAnEmptyDiskCountsOnce() {
+    List<NodeInfo> lostNodes = master.addNodes(3, 1).subList(0, 1);
+    IndexUuid index = createIndex(2, RANGE_KEY, "0-all");
+
+    master.setOnline(lostNodes, false);
+    master.replaceNodes(lostNodes);
+    master.runSeconds(3);
+
+    assertThat(getReplicaCount(index)).isEqualTo(2);
+  }
+
+  @Test
+  void expansionStaysWithinTheCopyLimit() {
+    master.addNodes(4, 1);
+    master.putClusterSetting(ClusterSettings.MAX_SHARDS_PER_NODE.key(), 5);
+
+    assertThatThrownBy(() -> createIndex(8, RANGE_KEY, "1024-all"))
+        .hasMessageContaining(ClusterSettings.MAX_SHARDS_PER_NODE.key());
+    IndexUuid index = createIndex(8, RANGE_KEY, "0-all");
+    assertThat(getReplicaCount(index)).isOne();
+    assertThatThrownBy(() -> master.putIndexSetting(index, RANGE_KEY, "2-all"))
+        .hasMessageContaining(ClusterSettings.MAX_SHARDS_PER_NODE.key());
+  }
+
+  @Test
+  void replicasTakeNoSlotThatAPrimaryNeeds() {
+    master.addNodes(3, 1);
+    master.putClusterSetting(ClusterSettings.LAYOUT.key(), "spread");
+
+    IndexUuid index = createIndex(6, LIMIT_KEY, "3");
+
+    ClusterState state = master.getState();
+    assertThat(state.getIndex(index).shards())
+        .allMatch(routing -> routing.findActivePrimary(state) != null);
   }
 
   @Test

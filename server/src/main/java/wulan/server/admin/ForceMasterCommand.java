@@ -12,7 +12,9 @@ import wulan.runtime.NodeId;
 import wulan.server.runtime.DataDirectory;
 import wulan.state.ClusterState;
 
-/** Reduces the masters to one, or recovers a cluster whose majority of master disks is destroyed. */
+/**
+ * Reduces the masters to one, or recovers a cluster whose majority of master disks is destroyed.
+ */
 @Command(
     name = "force-master",
     description =
@@ -60,7 +62,11 @@ final class ForceMasterCommand implements Callable<Integer> {
       NodeId nodeId = directory.format().getBootRecord().nodeId();
       ClusterState state = StoredState.readState(directory.disk());
       System.out.println(
-          "This directory ends in term " + state.term() + " at state version " + state.version() + ".");
+          "This directory ends in term "
+              + state.term()
+              + " at state version "
+              + state.version()
+              + ".");
       if (dryRun) {
         return 0;
       }

@@ -101,7 +101,8 @@ public final class NonBlockingLogStream extends OutputStream {
     try {
       queuedBytes -= writtenBytes;
       if (droppedCount > 0) {
-        String line = "dropped " + droppedCount + " log lines, because standard error was blocked\n";
+        String line =
+            "dropped " + droppedCount + " log lines, because standard error was blocked\n";
         addToQueue(line.getBytes(UTF_8));
         droppedCount = 0;
       }

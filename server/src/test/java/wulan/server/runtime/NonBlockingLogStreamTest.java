@@ -34,6 +34,9 @@ class NonBlockingLogStreamTest {
 
     assertThat(target.toString(UTF_8).lines())
         .containsExactly(
-            "line 0", "line 1", "dropped 3 log lines, because standard error was blocked", "line 5");
+            "line 0",
+            "line 1",
+            "dropped 3 log lines, because standard error was blocked",
+            "line 5");
   }
 }

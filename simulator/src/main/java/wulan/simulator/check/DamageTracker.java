@@ -11,7 +11,6 @@ import wulan.runtime.NodeIdentity;
 import wulan.runtime.ShardId;
 import wulan.state.ClusterState;
 import wulan.state.index.IndexState;
-import wulan.state.node.NodeInfo;
 import wulan.state.shard.ShardCopy;
 import wulan.state.shard.ShardRouting;
 import wulan.state.witness.WalWitnesses;
@@ -108,7 +107,8 @@ public final class DamageTracker {
     WalWitnesses witnesses = copy == null ? null : copy.findUnreadWitnesses(state);
     return witnesses != null
         && witnesses.nodeIds().stream()
-            .anyMatch(id -> lostMarkBootIds.getOrDefault(id, Set.of()).contains(witnesses.bootId()));
+            .anyMatch(
+                id -> lostMarkBootIds.getOrDefault(id, Set.of()).contains(witnesses.bootId()));
   }
 
   boolean isDamaged(long bootId) {

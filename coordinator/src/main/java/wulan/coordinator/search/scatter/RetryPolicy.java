@@ -121,7 +121,9 @@ public final class RetryPolicy {
   static long computeReadWaitNanos(int passNumber, int refusalRetryCount, long timeoutNanos) {
     return Math.min(
         timeoutNanos / 4,
-        passNumber == 0 ? FIRST_PASS_READ_WAITS.computeDelayNanos(refusalRetryCount) : LONG_READ_WAIT_NANOS);
+        passNumber == 0
+            ? FIRST_PASS_READ_WAITS.computeDelayNanos(refusalRetryCount)
+            : LONG_READ_WAIT_NANOS);
   }
 
   /** A node whose readers have only expired is asked again, which keeps its scores. */
