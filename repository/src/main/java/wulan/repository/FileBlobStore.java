@@ -1,5 +1,7 @@
 package wulan.repository;
 
+import java.util.zip.CRC32C;
+import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import java.io.EOFException;
@@ -31,10 +33,14 @@ import wulan.snapshot.repository.RepositoryFormat;
  * <p>A register is a directory with a file {@code value-TAG} for each content, and one file {@code
  * current-TAG} that names the current one. A conditional write renames that file, which fails if
  * another writer has renamed it first. So it needs no lock, which a paused writer could lose.
+ *
+ * <p>The file {@code mirror-TAG} has the same content and its CRC32C. Earlier releases neither read
+ * nor write it, and its tag keeps it from standing in for a later content.
  */
 final class FileBlobStore implements BlobStore {
   private static final String CURRENT_PREFIX = "current-";
   private static final String VALUE_PREFIX = "value-";
+  private static final String MIRROR_PREFIX = "mirror-";
 
   /** A file beside the root's value. Without it, a full repository could record no deletion. */
   private static final String RESERVE_NAME = "reserve";
@@ -119,7 +125,10 @@ final class FileBlobStore implements BlobStore {
       } else if (current.size() == 1) {
         String tag = current.getFirst().substring(CURRENT_PREFIX.length());
         try {
-          return new Register(Files.readAllBytes(directory.resolve(VALUE_PREFIX + tag)), tag);
+          byte[] mirrored = readMirror(directory, tag);
+          return new Register(
+              mirrored != null ? mirrored : Files.readAllBytes(directory.resolve(VALUE_PREFIX + tag)),
+              tag);
         } catch (NoSuchFileException _) {
           // A writer has replaced it since the listing.
         }
@@ -195,7 +204,11 @@ final class FileBlobStore implements BlobStore {
     if (expectedTag == null) {
       return createRegister(directory, tag, bytes);
     }
+    // Once the rename has succeeded, none of these can become current.
+    List<String> oldMirrors =
+        listNames(directory).stream().filter(file -> file.startsWith(MIRROR_PREFIX)).toList();
     writeValue(directory.resolve(VALUE_PREFIX + tag), bytes);
+    writeMirror(directory, tag, bytes);
     syncDirectory(directory);
     try {
       Files.move(
@@ -206,12 +219,49 @@ final class FileBlobStore implements BlobStore {
       // NFS can report this for a rename that it has sent twice, and that has succeeded.
       if (Files.notExists(directory.resolve(CURRENT_PREFIX + tag))) {
         Files.deleteIfExists(directory.resolve(VALUE_PREFIX + tag));
+        Files.deleteIfExists(directory.resolve(MIRROR_PREFIX + tag));
         return false;
       }
     }
     syncDirectory(directory);
     Files.deleteIfExists(directory.resolve(VALUE_PREFIX + expectedTag));
+    for (String mirror : oldMirrors) {
+      Files.deleteIfExists(directory.resolve(mirror));
+    }
     return true;
+  }
+
+  /** Writes no mirror if that fails, because a full repository must still record a deletion. */
+  private static void writeMirror(Path directory, String tag, byte[] bytes) throws IOException {
+    Path path = directory.resolve(MIRROR_PREFIX + tag);
+    ByteBuffer content = ByteBuffer.allocate(bytes.length + Integer.BYTES);
+    content.put(bytes).putInt(computeMirrorChecksum(bytes));
+    try {
+      writeFile(path, content.array(), content.capacity());
+    } catch (IOException _) {
+      Files.deleteIfExists(path);
+    }
+  }
+
+  /** Returns null if the mirror is absent, unreadable or corrupt. */
+  private static byte @Nullable [] readMirror(Path directory, String tag) {
+    byte[] content;
+    try {
+      content = Files.readAllBytes(directory.resolve(MIRROR_PREFIX + tag));
+    } catch (IOException _) {
+      return null;
+    }
+    byte[] bytes = Arrays.copyOf(content, Math.max(0, content.length - Integer.BYTES));
+    return bytes.length > 0
+            && ByteBuffer.wrap(content).getInt(bytes.length) == computeMirrorChecksum(bytes)
+        ? bytes
+        : null;
+  }
+
+  private static int computeMirrorChecksum(byte[] bytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes);
+    return (int) checksum.getValue();
   }
 
   @Override
@@ -225,6 +275,7 @@ final class FileBlobStore implements BlobStore {
     createDirectory(pending);
     try {
       writeFile(pending.resolve(VALUE_PREFIX + tag), bytes, bytes.length);
+      writeMirror(pending, tag, bytes);
       writeFile(pending.resolve(CURRENT_PREFIX + tag), bytes, 0);
       syncDirectory(pending);
       Files.move(pending, directory, StandardCopyOption.ATOMIC_MOVE);

@@ -1,5 +1,7 @@
 package wulan.repository;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -85,6 +87,21 @@ class SharedRepositoryTest {
     assertThat(durableTag).isNotEqualTo(failedTag);
     repository.dropSnapshots(runIds);
     assertThat(store.readRegister("root").tag()).isEqualTo(durableTag);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"value-", "mirror-"})
+  void restoresAndTakesSnapshotsWithOneCorruptFileOfTheRoot(String prefix) throws IOException {
+    BackupRun.Snapshot run = first.takeSnapshot();
+    Path root = directory.resolve("root");
+    Path file = root.resolve(prefix + new FileBlobStore(directory).readRegister("root").tag());
+    Files.write(file, new byte[(int) Files.size(file)]);
+
+    assertThat(first.verifySnapshot(run.id())).isEqualTo(VALUE_COUNT);
+    second.takeSnapshot();
+
+    assertThat(repository.readRoot().entries()).hasSize(2);
+    assertThat(root.toFile().list()).filteredOn(name -> name.startsWith(prefix)).hasSize(1);
   }
 
   @Test
