@@ -1,7 +1,5 @@
 package wulan.repository;
 
-import java.util.zip.CRC32C;
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import java.io.EOFException;
@@ -16,12 +14,15 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.disk.CorruptDataException;
 import wulan.snapshot.repository.BlobStore;
@@ -47,6 +48,8 @@ final class FileBlobStore implements BlobStore {
 
   private static final int MIN_RESERVED_BYTES = 256 << 10;
   private static final int MAX_READ_ATTEMPTS = 100;
+  private static final int MAX_WRITER_POLL_COUNT = 50;
+  private static final long WRITER_POLL_NANOS = 20_000_000;
 
   /** The JDK copies a heap buffer to a native one of the same size, which each thread keeps. */
   private static final int IO_BYTES = 1 << 20;
@@ -127,7 +130,9 @@ final class FileBlobStore implements BlobStore {
         try {
           byte[] mirrored = readMirror(directory, tag);
           return new Register(
-              mirrored != null ? mirrored : Files.readAllBytes(directory.resolve(VALUE_PREFIX + tag)),
+              mirrored != null
+                  ? mirrored
+                  : Files.readAllBytes(directory.resolve(VALUE_PREFIX + tag)),
               tag);
         } catch (NoSuchFileException _) {
           // A writer has replaced it since the listing.
@@ -156,10 +161,15 @@ final class FileBlobStore implements BlobStore {
    */
   @Override
   public boolean confirmRegister(String name, Register register) throws IOException {
-    List<String> otherValues =
-        listNames(root.resolve(name)).stream()
-            .filter(file -> file.startsWith(VALUE_PREFIX) && !file.endsWith(register.tag()))
-            .toList();
+    List<String> otherValues = listOtherValues(name, register);
+    // A write that is still running has another value too, and a repetition would make it retry.
+    for (int poll = 0; poll < MAX_WRITER_POLL_COUNT && !otherValues.isEmpty(); poll++) {
+      LockSupport.parkNanos(WRITER_POLL_NANOS);
+      if (Files.notExists(root.resolve(name).resolve(CURRENT_PREFIX + register.tag()))) {
+        return false;
+      }
+      otherValues = listOtherValues(name, register);
+    }
     if (!otherValues.isEmpty() && !replaceRegister(name, register.tag(), register.bytes())) {
       return false;
     }
@@ -168,6 +178,12 @@ final class FileBlobStore implements BlobStore {
       Files.deleteIfExists(root.resolve(name).resolve(value));
     }
     return true;
+  }
+
+  private List<String> listOtherValues(String name, Register register) throws IOException {
+    return listNames(root.resolve(name)).stream()
+        .filter(file -> file.startsWith(VALUE_PREFIX) && !file.endsWith(register.tag()))
+        .toList();
   }
 
   /** The bytes are random, so that a file system cannot compress them. */
