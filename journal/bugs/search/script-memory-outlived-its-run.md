@@ -8,4 +8,4 @@
 
 **Cost.** Each script field still parses the source for itself.
 
-**Test.** `ScriptMemoryTest`.
+**Test.** `ScriptRetentionTest`, `ScriptMemoryTest`.

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.SourceFilter;
 import wulan.api.job.JobCursor;
@@ -24,8 +25,10 @@ import wulan.replication.protocol.ResolvedAliases;
 import wulan.replication.protocol.ScanRequest;
 import wulan.replication.protocol.ScanResponse;
 import wulan.runtime.Callback;
+import wulan.runtime.Nanos;
 import wulan.runtime.WulanException;
 import wulan.runtime.memory.MemoryBudget;
+import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
 import wulan.state.index.IndexBlock;
 import wulan.state.index.IndexMetadata;
@@ -62,6 +65,7 @@ final class BatchWorker {
           "this node already runs " + MAX_BATCH_COUNT + " batches of jobs");
     }
     batchCount++;
+    LongSupplier clock = createClock(request);
     MemoryBudget.Reservation reservation = batchMemory.createReservation();
     Callback<BatchResult> done =
         Callback.createCallback(
@@ -86,8 +90,27 @@ final class BatchWorker {
             JobContext.continueWith(
                 done,
                 state ->
-                    new Batch(getDefinition(state, request.jobId()), request, reservation, done)
+                    new Batch(
+                            getDefinition(state, request.jobId()),
+                            request,
+                            reservation,
+                            clock,
+                            done)
                         .readItems()));
+  }
+
+  /**
+   * Returns the source of {@code now} for a request that has just arrived. Callable on any thread.
+   */
+  private LongSupplier createClock(RunBatch request) {
+    Scheduler scheduler = context.scheduler();
+    long arrivalNanos = scheduler.getNanos();
+    return request.jobMillis() == 0
+        ? scheduler::getWallMillis
+        : () ->
+            WriteFilter.selectNow(
+                request.jobMillis() + Nanos.toMillis(scheduler.getNanos() - arrivalNanos),
+                scheduler.getWallMillis());
   }
 
   private DocumentJob getDefinition(ClusterState state, long jobId) {
@@ -101,6 +124,7 @@ final class BatchWorker {
   /** One request, from its read until every shard has executed its writes. */
   private final class Batch {
     private final JobContext context;
+    private final LongSupplier clock;
     private final DocumentJob job;
     private final RunBatch request;
     private final Callback<BatchResult> callback;
@@ -112,6 +136,7 @@ final class BatchWorker {
         DocumentJob job,
         RunBatch request,
         MemoryBudget.Reservation reservation,
+        LongSupplier clock,
         Callback<BatchResult> callback) {
       // With the cap, a batch that runs alone fits whatever the size of its documents.
       context =
@@ -121,6 +146,7 @@ final class BatchWorker {
                       Math.min(
                           byteCount,
                           Math.max(0, batchMemory.getLimitBytes() - reservation.getHeldBytes()))));
+      this.clock = clock;
       this.job = job;
       this.request = request;
       this.callback = callback;
@@ -150,16 +176,17 @@ final class BatchWorker {
                 job,
                 requireDestination(),
                 request,
+                clock,
                 JobContext.continueWith(callback, batch -> writeItems(batch, null)))
             .readBatch();
       } else {
-        matchLists.readPage(job, request, JobContext.continueWith(callback, this::handleMatches));
+        matchLists.readPage(
+            job, request, clock, JobContext.continueWith(callback, this::handleMatches));
       }
     }
 
     private void handleMatches(MatchLists.Page page) {
-      WriteFilter filter =
-          job.findFilter(stream.shardId().index(), context.scheduler().getWallMillis());
+      WriteFilter filter = job.findFilter(stream.shardId().index(), clock.getAsLong());
       JobCursor cursor = page.laterCursor();
       if (cursor != null) {
         callback.onSuccess(

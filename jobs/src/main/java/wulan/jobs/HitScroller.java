@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.SourceFilter;
@@ -45,6 +46,7 @@ final class HitScroller {
 
   private final SearchCoordinator searches;
   private final long keepAliveNanos;
+  private final LongSupplier clock;
   private final Predicate<Hit> selector;
   private final BiConsumer<List<Hit>, Callback<Unit>> pageConsumer;
   private final Callback<Unit> callback;
@@ -56,11 +58,13 @@ final class HitScroller {
   HitScroller(
       SearchCoordinator searches,
       long keepAliveNanos,
+      LongSupplier clock,
       Predicate<Hit> selector,
       BiConsumer<List<Hit>, Callback<Unit>> pageConsumer,
       Callback<Unit> callback) {
     this.searches = searches;
     this.keepAliveNanos = keepAliveNanos;
+    this.clock = clock;
     this.selector = selector;
     this.pageConsumer = pageConsumer;
     this.callback =
@@ -109,6 +113,7 @@ final class HitScroller {
             false,
             false),
         aliasFilter,
+        clock,
         keepAliveNanos,
         () -> false,
         callback.onResult(

@@ -11,6 +11,7 @@ import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.Nanos;
 import wulan.runtime.Unit;
+import wulan.state.ClusterState;
 import wulan.state.job.Job;
 
 /**
@@ -52,7 +53,8 @@ final class JobDriver {
   /** Starts or resumes the job, and passes on its outcome unless the driver is stopped first. */
   void startJob(Consumer<JobSummary> onOutcome) {
     Consumer<@Nullable Failure> finish =
-        cause -> onOutcome.accept(createSummary(cause != null ? cause : findRevocation(), true));
+        cause ->
+            onOutcome.accept(createSummary(cause != null ? cause : findCancellationCause(), true));
     Callback<Unit> done =
         Callback.createCallback(
             _ -> refreshIndices(null, finish),
@@ -142,9 +144,11 @@ final class JobDriver {
             failure -> finish.accept(requireNonNullElse(cause, failure.getFailure()))));
   }
 
-  /** Returns why the master has cancelled the job, or null unless its credential was deleted. */
-  private @Nullable Failure findRevocation() {
-    return streams.isCancelled() ? record.findRevocation(context.clusterView().getState()) : null;
+  private @Nullable Failure findCancellationCause() {
+    ClusterState state = context.clusterView().getState();
+    return streams.isCancelled()
+        ? state.jobs().running().getOrDefault(record.getId(), record).findCancellationCause(state)
+        : null;
   }
 
   /** A live reindex writes an edited document several times. */

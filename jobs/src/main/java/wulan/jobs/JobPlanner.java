@@ -210,6 +210,7 @@ final class JobPlanner {
     new HitScroller(
             context.searches(),
             parameters.keepAliveNanos(),
+            context.scheduler()::getWallMillis,
             _ -> true,
             (hits, next) -> {
               for (Hit hit : hits) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import wulan.api.job.JobCursor;
 import wulan.api.job.JobPosition;
@@ -68,6 +69,9 @@ final class MatchLists {
     /** Whether no other search can replace the list, so that it is never shortened or evicted. */
     final boolean irreplaceable;
 
+    /** Supplies {@code now} to the search. */
+    final LongSupplier clock;
+
     final List<Callback<Unit>> waiters = new ArrayList<>();
     List<Match> matches = new ArrayList<>();
 
@@ -81,7 +85,8 @@ final class MatchLists {
     boolean loaded;
     long usedNanos;
 
-    MatchList(String afterId, boolean irreplaceable) {
+    MatchList(String afterId, boolean irreplaceable, LongSupplier clock) {
+      this.clock = clock;
       this.afterId = afterId;
       this.irreplaceable = irreplaceable;
     }
@@ -122,12 +127,13 @@ final class MatchLists {
     }
   }
 
-  void readPage(DocumentJob job, JobMessages.RunBatch request, Callback<Page> callback) {
+  void readPage(
+      DocumentJob job, JobMessages.RunBatch request, LongSupplier clock, Callback<Page> callback) {
     Key key = new Key(request.jobId(), request.streamIndex());
     String afterId = request.after().id();
     MatchList list = lists.get(key);
     Callback<Unit> readAgain =
-        JobContext.continueWith(callback, _ -> readPage(job, request, callback));
+        JobContext.continueWith(callback, _ -> readPage(job, request, clock, callback));
     if (list != null && !list.loaded) {
       list.waiters.add(readAgain);
     } else if (list != null && getPosition(list.cursor).compareTo(request.after()) > 0) {
@@ -155,7 +161,7 @@ final class MatchLists {
             "a node of an earlier release has divided that shard into slices; start the job again through an upgraded node");
       }
       lists.remove(key);
-      MatchList newList = new MatchList(afterId, selectsOnce);
+      MatchList newList = new MatchList(afterId, selectsOnce, clock);
       newList.waiters.add(readAgain);
       lists.put(key, newList);
       queuedSearches.add(() -> loadList(job, key, newList, createCompletion(key, newList)));
@@ -311,6 +317,7 @@ final class MatchLists {
         new HitScroller(
             context.searches(),
             job.parameters().keepAliveNanos(),
+            list.clock,
             hit -> requireNonNull(hit.content()).id().compareTo(writtenId) > 0,
             (hits, next) -> addHits(stream, list, hits, next),
             callback.onResult(_ -> sortMatches(list, callback)));

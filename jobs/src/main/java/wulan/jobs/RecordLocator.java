@@ -7,9 +7,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.SourceFilter;
+import wulan.api.query.Query;
 import wulan.api.write.WriteFilter;
 import wulan.engineapi.store.Operation;
 import wulan.replication.protocol.ScanRequest;
@@ -33,7 +35,8 @@ final class RecordLocator {
 
   private final JobContext context;
   private final Map<ShardId, DocumentJob.JobStream> streams;
-  private final @Nullable WriteFilter filter;
+  private final @Nullable Query filter;
+  private final LongSupplier clock;
   private final SourceFilter sourceFilter;
   private final Callback<Map<String, List<SourceRecord>>> callback;
   private final Map<String, Set<RecordKey>> previousChanges = new HashMap<>();
@@ -47,12 +50,14 @@ final class RecordLocator {
   RecordLocator(
       JobContext context,
       Map<ShardId, DocumentJob.JobStream> streams,
-      @Nullable WriteFilter filter,
+      @Nullable Query filter,
+      LongSupplier clock,
       SourceFilter sourceFilter,
       Callback<Map<String, List<SourceRecord>>> callback) {
     this.context = context;
     this.streams = streams;
     this.filter = filter;
+    this.clock = clock;
     this.sourceFilter = sourceFilter;
     this.callback = callback;
   }
@@ -73,7 +78,12 @@ final class RecordLocator {
       return;
     }
     ScanRequest.Records selection =
-        new ScanRequest.Records(ids, filter, sourceFilter, MAX_ROUND_BYTES / streams.size(), false);
+        new ScanRequest.Records(
+            ids,
+            filter == null ? null : new WriteFilter(filter, clock.getAsLong()),
+            sourceFilter,
+            MAX_ROUND_BYTES / streams.size(),
+            false);
     ShardCalls.<ScanResponse>callShards(
         List.copyOf(streams.keySet()),
         (shardId, reply) -> ShardCalls.scanShard(context, shardId, selection, ids.size(), reply),

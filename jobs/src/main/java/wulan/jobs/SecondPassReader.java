@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import wulan.api.job.JobPosition;
 import wulan.api.query.Query;
@@ -35,6 +36,7 @@ import wulan.state.index.IndexMetadata;
 final class SecondPassReader {
   private final JobContext context;
   private final DocumentJob job;
+  private final LongSupplier clock;
   private final JobAction.Copy action;
   private final IndexMetadata destination;
   private final JobMessages.RunBatch request;
@@ -48,16 +50,18 @@ final class SecondPassReader {
       DocumentJob job,
       IndexMetadata destination,
       JobMessages.RunBatch request,
+      LongSupplier clock,
       Callback<ItemBatch> callback) {
     this.context = context;
     this.job = job;
+    this.clock = clock;
     this.destination = destination;
     this.request = request;
     this.callback = callback;
     action = (JobAction.Copy) job.parameters().action();
     stream = job.streams().get(request.streamIndex());
     indexStreams = job.findShardStreams(stream.shardId().index());
-    filter = job.findFilter(stream.shardId().index(), context.scheduler().getWallMillis());
+    filter = job.findFilter(stream.shardId().index(), 0);
   }
 
   void readBatch() {
@@ -108,7 +112,8 @@ final class SecondPassReader {
     new RecordLocator(
             context,
             indexStreams,
-            filter == null || filter.query() instanceof Query.MatchAll ? null : filter,
+            filter == null || filter.query() instanceof Query.MatchAll ? null : filter.query(),
+            clock,
             action.sourceFilter(),
             JobContext.continueWith(callback, located -> buildBatch(scan, located)))
         .locateRecords(

@@ -96,7 +96,12 @@ final class ShardCalls<R> {
             shardId,
             JobContext.CALL_TIMEOUT_NANOS,
             (version, timeoutNanos) ->
-                new ScanRequest(version, timeoutNanos, shardId, selection, maxCount),
+                new ScanRequest(
+                    version,
+                    timeoutNanos,
+                    shardId,
+                    selection.advanceTime(JobContext.CALL_TIMEOUT_NANOS - timeoutNanos),
+                    maxCount),
             callback.onResult(
                 response -> {
                   try {

@@ -72,6 +72,8 @@ final class StreamScheduler {
 
   private final JobContext context;
   private final long jobId;
+  private final long startMillis;
+  private final long startNanos;
   private final DocumentJob job;
 
   private final ReadyStreams readyStreams;
@@ -108,6 +110,8 @@ final class StreamScheduler {
     this.context = context;
     this.jobId = record.getId();
     this.job = job;
+    this.startMillis = record.header().startMillis();
+    this.startNanos = startNanos;
     readyStreams = new ReadyStreams(context.clusterView(), job);
     ledger = new JobLedger(job);
     throttle = new Throttle(context.scheduler(), record.rate());
@@ -403,7 +407,8 @@ final class StreamScheduler {
                   false,
                   getDelays(),
                   copyLimit,
-                  catchUp == null || throttle.isLimited() ? null : catchUp.findWriteLimit());
+                  catchUp == null || throttle.isLimited() ? null : catchUp.findWriteLimit(),
+                  startMillis + Nanos.toMillis(context.scheduler().getNanos() - startNanos));
             },
             Callback.createCallback(
                 callback::onSuccess,

@@ -3,6 +3,7 @@ package wulan.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -200,6 +201,18 @@ class JobScenarioTest extends JobScenarioFixture {
     assertThat(waitForOutcome(job).abortCause()).isNull();
     assertThat(listCopiedIds()).isEqualTo(IDS);
     assertThat(memory.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void searchesWithTheTimeOfTheJobOnANodeWhoseClockHasJumped() {
+    SimulatedNode primary = getPrimary();
+    primary.getMachine().shiftWallClock(Duration.ofDays(8).toMillis());
+
+    Job job = startJob(new JobAction.Delete(), Double.POSITIVE_INFINITY);
+    waitForOutcome(job);
+
+    assertThat(primary.getProcess().searcher().getLastNowMillis() - job.header().startMillis())
+        .isBetween(1L, 1_000L);
   }
 
   @Test

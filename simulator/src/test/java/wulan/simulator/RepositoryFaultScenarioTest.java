@@ -100,6 +100,18 @@ class RepositoryFaultScenarioTest {
   }
 
   @Test
+  void failsASnapshotWhoseCallsNeverReturn() throws IOException {
+    startCluster(1);
+    startHeldSnapshot("backups", "first");
+
+    checked.simulation.runFor(Nanos.ofSeconds(610));
+
+    assertThat(getState().backups().runs()).isEmpty();
+    holdTransfers(false);
+    assertThat(readStates()).containsExactly(SnapshotEntry.State.FAILED);
+  }
+
+  @Test
   void finishesASnapshotAfterARemount() throws IOException {
     startUnmountedSnapshot();
     checked.simulation.runFor(Nanos.ofSeconds(60));

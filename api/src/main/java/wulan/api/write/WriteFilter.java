@@ -4,15 +4,40 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.api.query.MatchOptions;
 import wulan.api.query.Query;
+import wulan.runtime.Nanos;
 
 /**
  * Restricts writes to the documents whose current version matches a query. The write of any other
  * document, or of a missing one, is a no-op. An item's {@link WriteItem.IfSeqNo} names a version
  * that is known to match, and is no condition; the primary evaluates the query on any other.
  *
- * @param nowMillis the value of {@code now} in date math. A primary replaces it with its own time
+ * @param nowMillis the value of {@code now} in date math. In a message, it is the job's time when
+ *     the message was sent, and a primary replaces it by {@link #selectNow}
  */
 public record WriteFilter(Query query, long nowMillis) {
+  private static final long MAX_CLOCK_OFFSET_MILLIS = 5_000;
+
+  /**
+   * Returns the value of {@code now} on a node that works for a job. The job's time follows the
+   * clock of its owner, but is late by the delays of its messages, so it can precede a write that
+   * is evaluated. The node's own time is used unless it is too far from that to be right.
+   */
+  public static long selectNow(long jobMillis, long localMillis) {
+    return Math.abs(localMillis - jobMillis) <= MAX_CLOCK_OFFSET_MILLIS ? localMillis : jobMillis;
+  }
+
+  /** Returns this filter as of {@code elapsedNanos} later. */
+  public WriteFilter advanceTime(long elapsedNanos) {
+    return new WriteFilter(query, nowMillis + Nanos.toMillis(elapsedNanos));
+  }
+
+  /**
+   * Returns this filter on a node that received it {@code elapsedNanos} before {@code localMillis}.
+   */
+  public WriteFilter resolveTime(long elapsedNanos, long localMillis) {
+    return new WriteFilter(query, selectNow(advanceTime(elapsedNanos).nowMillis, localMillis));
+  }
+
   /**
    * Returns whether a document alone decides if it matches {@code query}. That is not so if the
    * matches depend on the other documents of the index: through scores, through selected terms, or

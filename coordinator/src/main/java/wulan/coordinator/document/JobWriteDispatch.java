@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.api.job.ItemFailure;
 import wulan.api.job.JobCursor;
 import wulan.api.write.RefreshPolicy;
+import wulan.api.write.WriteFilter;
 import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
 import wulan.replication.job.CursorRecord;
@@ -23,6 +24,7 @@ import wulan.runtime.Failure;
  */
 final class JobWriteDispatch extends PrimaryDispatch<JobWrite.Item, WriteResponse> {
   private final long executionDeadlineNanos;
+  private final long startNanos;
   private final JobWrite write;
   private final boolean imported;
   private final Callback<JobWrite.Result> callback;
@@ -39,6 +41,7 @@ final class JobWriteDispatch extends PrimaryDispatch<JobWrite.Item, WriteRespons
       Callback<JobWrite.Result> callback) {
     super(context, deadlineNanos);
     this.executionDeadlineNanos = executionDeadlineNanos;
+    this.startNanos = context.scheduler().getNanos();
     this.write = write;
     this.imported = imported;
     this.callback = callback;
@@ -57,6 +60,10 @@ final class JobWriteDispatch extends PrimaryDispatch<JobWrite.Item, WriteRespons
   @Override
   protected WriteRequest createRequest(
       long stateVersion, long timeoutNanos, List<ShardBatch<JobWrite.Item>> nodeBatches) {
+    WriteFilter filter =
+        write.filter() == null
+            ? null
+            : write.filter().advanceTime(context.scheduler().getNanos() - startNanos);
     List<WriteRequest.Shard> shards = new ArrayList<>(nodeBatches.size());
     for (ShardBatch<JobWrite.Item> batch : nodeBatches) {
       long[] seqNos =
@@ -87,7 +94,7 @@ final class JobWriteDispatch extends PrimaryDispatch<JobWrite.Item, WriteRespons
               false,
               -1,
               items,
-              write.filter(),
+              filter,
               write.aliases(),
               null));
     }

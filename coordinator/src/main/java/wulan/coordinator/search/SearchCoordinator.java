@@ -11,6 +11,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.KeyFormatter;
 import wulan.api.query.Query;
@@ -222,13 +223,18 @@ public final class SearchCoordinator {
       long keepAliveNanos,
       BooleanSupplier isAbandoned,
       Callback<SearchResponse> callback) {
-    openScroll(request, null, keepAliveNanos, isAbandoned, callback);
+    openScroll(
+        request, null, lane.scheduler()::getWallMillis, keepAliveNanos, isAbandoned, callback);
   }
 
-  /** Searches as through an alias with {@code aliasFilter}, unless that is null. */
+  /**
+   * Searches as through an alias with {@code aliasFilter}, unless that is null. {@code clock}
+   * supplies {@code now} on the search loop, once the readers are open.
+   */
   public void openScroll(
       SearchRequest request,
       @Nullable Query aliasFilter,
+      LongSupplier clock,
       long keepAliveNanos,
       BooleanSupplier isAbandoned,
       Callback<SearchResponse> callback) {
@@ -243,6 +249,7 @@ public final class SearchCoordinator {
                 task,
                 request,
                 aliasFilter == null ? targets : targets.withFilter(aliasFilter),
+                clock,
                 keepAliveNanos,
                 done);
           } catch (WulanException failure) {

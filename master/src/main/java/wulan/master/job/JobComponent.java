@@ -58,6 +58,9 @@ public final class JobComponent implements MasterComponent {
       return;
     }
     startedJob = false;
+    if (builder.getChanges().stream().anyMatch(StateChange.AcceptRollback.class::isInstance)) {
+      cancelEarlierJobs(builder);
+    }
     ClusterState state = builder.getState();
     for (Job job : state.jobs().running().values()) {
       NodeIdentity owner = job.owner();
@@ -131,6 +134,20 @@ public final class JobComponent implements MasterComponent {
           when fromOwner && job.findRevocation(builder.getState()) == null ->
           swaps.moveAlias(builder, job, move.heldVersion());
       default -> {} // The sender learns from the state that nothing has changed.
+    }
+  }
+
+  /**
+   * The lost state versions can have ended a job, whose cursors are then gone. It would write its
+   * documents again, and those that clients have written since.
+   */
+  private void cancelEarlierJobs(StateBuilder builder) {
+    for (Job job : builder.getState().jobs().running().values()) {
+      if (builder.getBaseState().jobs().running().containsKey(job.getId())
+          && !SwapTransitions.hasMovedAlias(builder.getState(), job)) {
+        builder.applyChange(new StateChange.PutJob(job.withRollback()));
+        swaps.liftHold(builder, job);
+      }
     }
   }
 

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -41,7 +40,7 @@ final class BatchReader {
   private final ScanRequest request;
   private final long lastSeqNo;
   private final FilterCompiler filters;
-  private final LongSupplier wallClock;
+  private final UnaryOperator<WriteFilter> timeResolver;
   private final long expiryMillis;
   private FilterCompiler.@Nullable Matcher matcher;
 
@@ -52,14 +51,14 @@ final class BatchReader {
       ScanRequest request,
       long lastSeqNo,
       FilterCompiler filters,
-      LongSupplier wallClock) {
+      UnaryOperator<WriteFilter> timeResolver) {
     this.store = store;
     this.latestIndex = latestIndex;
     index = latestIndex.get();
     this.request = request;
     this.lastSeqNo = lastSeqNo;
     this.filters = filters;
-    this.wallClock = wallClock;
+    this.timeResolver = timeResolver;
     expiryMillis = ShardClock.computeExpiryMillis(index, store.getElapsedMillis());
   }
 
@@ -207,9 +206,7 @@ final class BatchReader {
       return true;
     }
     if (matcher == null || document.seqNo() > lastSeqNo) {
-      matcher =
-          filters.compileFilter(
-              latestIndex.get(), new WriteFilter(filter.query(), wallClock.getAsLong()));
+      matcher = filters.compileFilter(latestIndex.get(), timeResolver.apply(filter));
     }
     return matcher.matchesDocument(document);
   }

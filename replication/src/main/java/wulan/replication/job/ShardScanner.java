@@ -22,6 +22,7 @@ public record ShardScanner(ReplicationContext context, ReplicationGroup group, S
       ResponseBudget budget,
       long deadlineNanos,
       Callback<ScanResponse> callback) {
+    long arrivalNanos = context.scheduler.getNanos();
     if (request.selection() instanceof ScanRequest.Changes changes) {
       group.writeLimiter.setLimit(
           changes.writeLimit(), group.log.getLastSeqNo(), context.scheduler.getNanos());
@@ -41,7 +42,10 @@ public record ShardScanner(ReplicationContext context, ReplicationGroup group, S
                                 request,
                                 lastSeqNo,
                                 context.filters,
-                                context.scheduler::getWallMillis)
+                                filter ->
+                                    filter.resolveTime(
+                                        context.scheduler.getNanos() - arrivalNanos,
+                                        context.scheduler.getWallMillis()))
                             .readBatch();
                     // The cap keeps every stored document readable.
                     budget.reserveBytes(

@@ -21,7 +21,24 @@ public record ScanRequest(
     long stateVersion, long timeoutNanos, ShardId shardId, Selection selection, int maxCount)
     implements Request<ScanResponse> {
   /** What to read. */
-  public sealed interface Selection {}
+  public sealed interface Selection {
+    /** Returns this selection with the time of its filter, if any, {@code elapsedNanos} later. */
+    default Selection advanceTime(long elapsedNanos) {
+      return switch (this) {
+        case Documents(var matches, WriteFilter filter, var sourceFilter) when filter != null ->
+            new Documents(matches, filter.advanceTime(elapsedNanos), sourceFilter);
+        case Records(
+                var ids,
+                WriteFilter filter,
+                var sourceFilter,
+                int maxBytes,
+                boolean omitsValues)
+            when filter != null ->
+            new Records(ids, filter.advanceTime(elapsedNanos), sourceFilter, maxBytes, omitsValues);
+        default -> this;
+      };
+    }
+  }
 
   /**
    * The unexpired tombstones above {@code afterSeqNo}, in the order of their sequence numbers.

@@ -40,7 +40,6 @@ import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
-import wulan.runtime.Units;
 import wulan.runtime.WulanException;
 import wulan.runtime.memory.ResponseBudget;
 import wulan.runtime.network.Lane;
@@ -389,7 +388,7 @@ public final class ShardRequestHandlers {
   }
 
   private long computeDeadline(long timeoutNanos) {
-    return context.scheduler.getNanos() + Math.min(timeoutNanos, Units.MAX_NANOS / 100);
+    return context.scheduler.getNanos() + Math.min(timeoutNanos, WriteCall.MAX_TIMEOUT_NANOS);
   }
 
   /** Runs {@code action} for all inputs at once, and passes on their outcomes in order. */

@@ -275,7 +275,11 @@ final class OperationBuilder {
 
   private boolean matchesFilter(WriteFilter filter, String id, StoredDocument live) {
     if (matcher == null) {
-      matcher = filters.compileFilter(index, new WriteFilter(filter.query(), shard.wallMillis()));
+      matcher =
+          filters.compileFilter(
+              index,
+              filter.resolveTime(
+                  shard.clock().getAsLong() - write.call.arrivalNanos, shard.wallMillis()));
     }
     budget.addProcessedBytes(
         MATCH_COST_BYTES + (long) MATCH_COST_FACTOR * StoredDocument.countSourceBytes(live));

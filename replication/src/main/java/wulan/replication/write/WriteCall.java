@@ -5,11 +5,15 @@ import wulan.api.write.RefreshPolicy;
 import wulan.replication.protocol.WriteRequest;
 import wulan.runtime.Limit;
 import wulan.runtime.Nanos;
+import wulan.runtime.Units;
 import wulan.runtime.WulanException;
 import wulan.runtime.memory.ResponseBudget;
 
 /** What the shards of one {@link WriteRequest} share. It does not retain their items. */
 public final class WriteCall {
+  /** A longer timeout of any request to a primary counts as this, so that no deadline overflows. */
+  public static final long MAX_TIMEOUT_NANOS = Units.MAX_NANOS / 100;
+
   private static final long MAX_COMMIT_NANOS = Nanos.ofSeconds(5);
 
   /** A request with this many items for the node is a batch already, and waits for no other. */
@@ -22,6 +26,7 @@ public final class WriteCall {
   final boolean imported;
   final boolean paced;
   public final long deadlineNanos;
+  final long arrivalNanos;
 
   /** No further part of a request starts after this, so that it has the time to be committed. */
   final long lastPartNanos;
@@ -60,6 +65,7 @@ public final class WriteCall {
     this.refresh = request.refresh();
     this.requiredCopyCount = request.requiredCopyCount();
     this.deadlineNanos = deadlineNanos;
+    this.arrivalNanos = deadlineNanos - Math.min(request.timeoutNanos(), MAX_TIMEOUT_NANOS);
     this.lastPartNanos = deadlineNanos - Math.min(request.timeoutNanos() / 10, MAX_COMMIT_NANOS);
     this.sourceLimit = request.sourceLimit();
   }

@@ -58,6 +58,7 @@ public final class MemorySearcher implements NodeSearcher {
   private final MemoryEngine engine;
   private Consumer<ShardId> readListener = _ -> {};
   private int openReaderCount;
+  private long lastNowMillis;
 
   public MemorySearcher(MemoryEngine engine) {
     this.engine = engine;
@@ -82,6 +83,7 @@ public final class MemorySearcher implements NodeSearcher {
   @Override
   public PartialResult searchShards(
       ShardSearchRequest job, List<Shard> shards, Runnable checkDeadline) throws IOException {
+    lastNowMillis = job.nowMillis();
     List<Hit> hits = new ArrayList<>();
     for (Shard shard : shards) {
       checkDeadline.run();
@@ -130,5 +132,10 @@ public final class MemorySearcher implements NodeSearcher {
   public ScoreStatistics collectStatistics(
       ShardSearchRequest job, List<Shard> shards, Runnable checkDeadline) {
     return ScoreStatistics.sumStatistics(List.of());
+  }
+
+  /** Returns the value of {@code now} in the latest search. */
+  public long getLastNowMillis() {
+    return lastNowMillis;
   }
 }

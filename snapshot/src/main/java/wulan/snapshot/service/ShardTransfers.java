@@ -159,8 +159,17 @@ public final class ShardTransfers {
     for (Job job : List.copyOf(jobs.values())) {
       if (job.ready && countCompetingJobs(job) < MAX_RUNNING_COUNT) {
         job.startAttempt();
+      } else if (job.ready && countBlockedJobs(job.definition) >= MAX_RUNNING_COUNT) {
+        job.ready = false;
+        job.reportBlockedRepository();
       }
     }
+  }
+
+  private long countBlockedJobs(RepositoryDefinition definition) {
+    return runningJobs.stream()
+        .filter(job -> job.blocked && job.definition.equals(definition))
+        .count();
   }
 
   private long countCompetingJobs(Job job) {
@@ -192,6 +201,12 @@ public final class ShardTransfers {
     final RepositoryDefinition definition;
     boolean ready = true;
     boolean stalled;
+
+    /**
+     * Whether one call has not returned for {@link #MAX_OUTAGE_NANOS}. It cannot be interrupted.
+     */
+    boolean blocked;
+
     @Nullable ShardTransfer transfer;
 
     /** Releases what the running attempt holds, and then runs its argument. */
@@ -360,29 +375,55 @@ public final class ShardTransfers {
                   startJobs();
                 });
       }
+      Cancellable blockTimer =
+          scheduler.scheduleTask(
+              MAX_OUTAGE_NANOS,
+              () -> {
+                blocked = true;
+                reportBlockedRepository();
+                startJobs();
+              });
+      Runnable endCall =
+          () -> {
+            blockTimer.cancelTask();
+            blocked = false;
+          };
       client.runTransferTask(
           definition,
           task,
-          Callback.createCallback(
-              result -> {
-                clearStall();
-                outageRetryCount = 0;
-                next.accept(result);
-              },
-              failure -> {
-                if (!RepositoryClient.isTransient(failure) || isOutageExpired()) {
-                  failAttempt(failure);
-                  return;
-                } else if (outageRetryCount == 0) {
-                  LOG.warn(
-                      "shard {}: waiting for the repository: {}",
-                      assignment.shardId,
-                      failure.getFailure().reason());
-                }
-                scheduler.scheduleTask(
-                    OUTAGE_BACKOFF.computeDelayNanos(outageRetryCount++),
-                    () -> callRepository(task, next));
-              }));
+          Callback.<T>createCallback(
+                  result -> {
+                    clearStall();
+                    outageRetryCount = 0;
+                    next.accept(result);
+                  },
+                  failure -> {
+                    if (!RepositoryClient.isTransient(failure) || isOutageExpired()) {
+                      failAttempt(failure);
+                      return;
+                    } else if (outageRetryCount == 0) {
+                      LOG.warn(
+                          "shard {}: waiting for the repository: {}",
+                          assignment.shardId,
+                          failure.getFailure().reason());
+                    }
+                    scheduler.scheduleTask(
+                        OUTAGE_BACKOFF.computeDelayNanos(outageRetryCount++),
+                        () -> callRepository(task, next));
+                  })
+              .runBefore(endCall));
+    }
+
+    /** Fails the shard. A blocked attempt keeps its resources until its call returns. */
+    void reportBlockedRepository() {
+      if (isAssigned()) {
+        submitOutcome(
+            ShardOutcome.createFailure(
+                "[%s] has not responded for %d s"
+                    .formatted(definition.name(), Nanos.toMillis(MAX_OUTAGE_NANOS) / 1000)),
+            readStatusVersion(),
+            this::reportBlockedRepository);
+      }
     }
 
     private boolean isOutageExpired() {
@@ -470,15 +511,19 @@ public final class ShardTransfers {
         retryAfter(0);
         return;
       }
-      Runnable repeat =
-          () -> scheduler.scheduleTask(FIRST_RETRY_NANOS, () -> reportOutcome(outcome));
+      submitOutcome(outcome, statusVersion, () -> reportOutcome(outcome));
+    }
+
+    private void submitOutcome(
+        ShardOutcome outcome, long reportedStatusVersion, Runnable nextReport) {
+      Runnable repeat = () -> scheduler.scheduleTask(FIRST_RETRY_NANOS, nextReport);
       masterClient.submitRequest(
           new BackupRequest.ReportOutcome(
               run.id(),
               List.of(assignment.shardId),
               assignment.allocationId,
               outcome,
-              statusVersion),
+              reportedStatusVersion),
           MasterClient.Completion.APPLIED_LOCALLY,
           REPORT_TIMEOUT_NANOS,
           Callback.createCallback(_ -> repeat.run(), _ -> repeat.run()));

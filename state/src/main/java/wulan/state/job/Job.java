@@ -21,6 +21,7 @@ import wulan.state.Credential;
  * @param startCount how many owners the job has had
  * @param rate the throttle in documents a second, or infinity
  * @param outcome null until the job has ended
+ * @param precedesRollback whether {@code force-master} has cancelled the job
  */
 public record Job(
     Header header,
@@ -29,7 +30,19 @@ public record Job(
     int startCount,
     double rate,
     boolean cancelled,
-    @Nullable EncodedMessage outcome) {
+    @Nullable EncodedMessage outcome,
+    @Since(value = 5, droppable = true) boolean precedesRollback) {
+  public Job(
+      Header header,
+      @Nullable EncodedMessage definition,
+      @Nullable NodeIdentity owner,
+      int startCount,
+      double rate,
+      boolean cancelled,
+      @Nullable EncodedMessage outcome) {
+    this(header, definition, owner, startCount, rate, cancelled, outcome, false);
+  }
+
   /**
    * The parts of a job that never change.
    *
@@ -91,24 +104,44 @@ public record Job(
             401, "security_exception", "the job's credential [" + id.name + "] was deleted");
   }
 
+  /** Returns why the master has cancelled the job, or null if a client has. */
+  public @Nullable Failure findCancellationCause(ClusterState state) {
+    if (!precedesRollback) {
+      return findRevocation(state);
+    }
+    return new Failure(
+        409,
+        "illegal_state_exception",
+        "force-master can have lost the end of this job, so it does not continue; check its results before you start it again"
+            + (header.swap == null
+                ? ""
+                : ". Do not delete the destination: it can have had the alias, and the only copy of later writes"));
+  }
+
   /** Returns the ID by which clients know the job. */
   public String formatTaskId() {
     return header.originNodeId() + ":" + header.id();
   }
 
   public Job withOwner(NodeIdentity newOwner) {
-    return new Job(header, definition, newOwner, startCount + 1, rate, cancelled, outcome);
+    return new Job(
+        header, definition, newOwner, startCount + 1, rate, cancelled, outcome, precedesRollback);
   }
 
   public Job withRate(double newRate) {
-    return new Job(header, definition, owner, startCount, newRate, cancelled, outcome);
+    return new Job(
+        header, definition, owner, startCount, newRate, cancelled, outcome, precedesRollback);
   }
 
   public Job withCancellation() {
-    return new Job(header, definition, owner, startCount, rate, true, outcome);
+    return new Job(header, definition, owner, startCount, rate, true, outcome, precedesRollback);
+  }
+
+  public Job withRollback() {
+    return new Job(header, definition, owner, startCount, rate, true, outcome, true);
   }
 
   public Job withOutcome(EncodedMessage newOutcome) {
-    return new Job(header, null, owner, startCount, rate, cancelled, newOutcome);
+    return new Job(header, null, owner, startCount, rate, cancelled, newOutcome, precedesRollback);
   }
 }

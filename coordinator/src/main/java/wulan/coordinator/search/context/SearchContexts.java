@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.SearchResponse;
 import wulan.api.search.ShardFailure;
@@ -74,6 +75,10 @@ public final class SearchContexts {
     final SearchTargets targets;
     final ReaderLeases leases;
     final long creationMillis;
+
+    /** The value of {@code now} in every page of a scroll. */
+    long scrollNowMillis;
+
     long keepAliveNanos;
     Cancellable expiryTimer = () -> {};
     int runningSearchCount;
@@ -186,6 +191,7 @@ public final class SearchContexts {
       SearchTask task,
       SearchRequest request,
       SearchTargets targets,
+      LongSupplier clock,
       long keepAliveNanos,
       Callback<SearchResponse> callback) {
     MemoryBudget.Reservation memory = services.memory().searchState.createReservation();
@@ -193,6 +199,7 @@ public final class SearchContexts {
         Callback.createCallback(
             context -> {
               context.memory = memory;
+              context.scrollNowMillis = clock.getAsLong();
               context.position = new ScrollPosition(request);
               searchPage(
                   task,
@@ -386,7 +393,7 @@ public final class SearchContexts {
         task,
         context,
         page.request(),
-        context.creationMillis,
+        context.scrollNowMillis,
         callback.onResult(
             response ->
                 callback.onSuccess(position.recordPage(context.id, page, recipient, response))));
