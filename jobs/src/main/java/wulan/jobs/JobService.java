@@ -136,14 +136,20 @@ public final class JobService {
   }
 
   /** Has no effect on a job that has ended. */
-  public void cancelJob(long jobId, Callback<ClusterState> callback) {
-    submitRequest(new JobRequest.Cancel(jobId), callback);
+  public void cancelJob(
+      long jobId, Job.@Nullable CredentialId credential, Callback<ClusterState> callback) {
+    submitRequest(new JobRequest.Cancel(jobId), credential, callback);
   }
 
   /** Has no effect on a job that has ended. */
-  public void rethrottleJob(long jobId, double rate, Callback<ClusterState> callback) {
+  public void rethrottleJob(
+      long jobId,
+      double rate,
+      Job.@Nullable CredentialId credential,
+      Callback<ClusterState> callback) {
     submitRequest(
         new JobRequest.Rethrottle(Ids.generateId(lane.scheduler().getRandom()), jobId, rate),
+        credential,
         callback);
   }
 
@@ -241,9 +247,11 @@ public final class JobService {
     }
   }
 
-  private void submitRequest(JobRequest request, Callback<ClusterState> callback) {
+  private void submitRequest(
+      JobRequest request, Job.@Nullable CredentialId credential, Callback<ClusterState> callback) {
     context
         .masterClient()
+        .bindCredential(credential)
         .submitRequest(
             request,
             MasterClient.Completion.APPLIED_LOCALLY,

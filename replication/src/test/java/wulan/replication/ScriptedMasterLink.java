@@ -22,6 +22,7 @@ import wulan.state.ClusterView;
 import wulan.state.MasterClient;
 import wulan.state.MasterRequest;
 import wulan.state.admin.CapacityReport;
+import wulan.state.job.Job;
 import wulan.state.node.NodeInfo;
 
 /** One process's connection to the {@link ScriptedMaster}, polled every few milliseconds. */
@@ -108,6 +109,11 @@ final class ScriptedMasterLink implements ClusterView, MasterClient {
   @Override
   public boolean hasResponsiveMaster() {
     return receivesHeartbeatReplies;
+  }
+
+  @Override
+  public MasterClient bindCredential(Job.@Nullable CredentialId newCredential) {
+    return this;
   }
 
   @Override

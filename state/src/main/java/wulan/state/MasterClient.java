@@ -1,9 +1,11 @@
 package wulan.state;
 
+import org.jspecify.annotations.Nullable;
 import wulan.runtime.Callback;
 import wulan.runtime.NodeId;
 import wulan.runtime.network.Message;
 import wulan.runtime.network.Request;
+import wulan.state.job.Job;
 
 /** Sends requests to whichever master is elected, retrying across elections. Data loop only. */
 public interface MasterClient {
@@ -29,6 +31,12 @@ public interface MasterClient {
    * is submitted otherwise is likely to wait for an election.
    */
   boolean hasResponsiveMaster();
+
+  /**
+   * Returns a client whose requests the master refuses with a 401 once {@code credential} is
+   * deleted, however long they have waited. With null, they need no credential.
+   */
+  MasterClient bindCredential(Job.@Nullable CredentialId credential);
 
   /**
    * Submits {@code request}. On success, the callback gets an applied state at or past the version

@@ -68,7 +68,7 @@ public final class ClusterService {
     }
     MasterCaller caller = new MasterCaller(runtime, applier::getState);
     leaseService = new LeaseService(runtime, applier, view, this::hasResponsiveMaster);
-    masterClient = new RetryingMasterClient(runtime, caller, view, this::hasResponsiveMaster);
+    masterClient = new RetryingMasterClient(runtime, caller, view, this::hasResponsiveMaster, null);
     heartbeatClient =
         new HeartbeatClient(
             runtime, localNode, clusterName, masterAddresses, membership, applier, caller);

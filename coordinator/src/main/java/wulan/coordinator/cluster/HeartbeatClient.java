@@ -181,7 +181,7 @@ final class HeartbeatClient {
     runtime
         .getLane(Lane.Kind.STATE)
         .scheduler()
-        .executeTask(() -> caller.submitRequest(request, JOIN_TIMEOUT_NANOS, callback));
+        .executeTask(() -> caller.submitRequest(request, null, JOIN_TIMEOUT_NANOS, callback));
   }
 
   /** Allows another attempt after a heartbeat interval, by which time a join has been applied. */

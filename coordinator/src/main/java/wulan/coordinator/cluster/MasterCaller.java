@@ -22,6 +22,7 @@ import wulan.runtime.network.Request;
 import wulan.runtime.network.Rpc;
 import wulan.state.ClusterState;
 import wulan.state.MasterRequest;
+import wulan.state.job.Job;
 
 /** Sends calls to the elected master, again after each failure or election. State loop only. */
 final class MasterCaller {
@@ -60,7 +61,10 @@ final class MasterCaller {
   }
 
   void submitRequest(
-      MasterRequest request, long timeoutNanos, Callback<MasterCalls.Outcome> callback) {
+      MasterRequest request,
+      Job.@Nullable CredentialId credential,
+      long timeoutNanos,
+      Callback<MasterCalls.Outcome> callback) {
     EncodedMessage encoded;
     try {
       encoded = RequestCodec.encodeRequest(request, appliedState.get(), format.getVersion());
@@ -68,7 +72,7 @@ final class MasterCaller {
       callback.onFailure(WulanException.convertException(exception));
       return;
     }
-    startCall(new SubmitAttempts(nextRequestId++, encoded), timeoutNanos, callback);
+    startCall(new SubmitAttempts(nextRequestId++, encoded, credential), timeoutNanos, callback);
   }
 
   <R extends Message> void callMaster(Request<R> request, long timeoutNanos, Callback<R> callback) {
@@ -91,10 +95,12 @@ final class MasterCaller {
   private final class SubmitAttempts implements Supplier<Request<MasterCalls.Outcome>> {
     private final long requestId;
     private final EncodedMessage request;
+    private final Job.@Nullable CredentialId credential;
     private long firstTerm;
     private long precedingRequestId;
 
-    SubmitAttempts(long requestId, EncodedMessage request) {
+    SubmitAttempts(long requestId, EncodedMessage request, Job.@Nullable CredentialId credential) {
+      this.credential = credential;
       this.requestId = requestId;
       this.request = request;
     }
@@ -108,7 +114,8 @@ final class MasterCaller {
         List<Long> recentIds = state.recentRequestIds();
         precedingRequestId = recentIds.isEmpty() ? 0 : recentIds.getLast();
       }
-      return new MasterCalls.Submit(requestId, request, masterTerm, firstTerm, precedingRequestId);
+      return new MasterCalls.Submit(
+          requestId, request, masterTerm, firstTerm, precedingRequestId, credential);
     }
   }
 

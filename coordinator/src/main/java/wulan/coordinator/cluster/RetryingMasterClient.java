@@ -2,6 +2,7 @@ package wulan.coordinator.cluster;
 
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import wulan.master.protocol.MasterCalls;
 import wulan.runtime.Callback;
 import wulan.runtime.NodeId;
@@ -17,9 +18,12 @@ import wulan.state.ClusterState;
 import wulan.state.ClusterView;
 import wulan.state.MasterClient;
 import wulan.state.MasterRequest;
+import wulan.state.job.Job;
 
 /** Carries requests from the data loop to the {@link MasterCaller}, and awaits their outcome. */
 final class RetryingMasterClient implements MasterClient {
+  private final NodeRuntime runtime;
+  private final Job.@Nullable CredentialId credential;
   private final Scheduler dataLoop;
   private final Scheduler stateLoop;
   private final MasterCaller caller;
@@ -27,7 +31,13 @@ final class RetryingMasterClient implements MasterClient {
   private final BooleanSupplier hasMaster;
 
   RetryingMasterClient(
-      NodeRuntime runtime, MasterCaller caller, ClusterView view, BooleanSupplier hasMaster) {
+      NodeRuntime runtime,
+      MasterCaller caller,
+      ClusterView view,
+      BooleanSupplier hasMaster,
+      Job.@Nullable CredentialId credential) {
+    this.runtime = runtime;
+    this.credential = credential;
     this.hasMaster = hasMaster;
     this.dataLoop = runtime.getLane(Lane.Kind.DATA).scheduler();
     this.stateLoop = runtime.getLane(Lane.Kind.STATE).scheduler();
@@ -38,6 +48,11 @@ final class RetryingMasterClient implements MasterClient {
   @Override
   public boolean hasResponsiveMaster() {
     return hasMaster.getAsBoolean();
+  }
+
+  @Override
+  public MasterClient bindCredential(Job.@Nullable CredentialId newCredential) {
+    return new RetryingMasterClient(runtime, caller, view, hasMaster, newCredential);
   }
 
   @Override
@@ -71,7 +86,7 @@ final class RetryingMasterClient implements MasterClient {
                           }
                         })));
     stateLoop.executeTask(
-        () -> caller.submitRequest(request, timeoutNanos, bindToDataLoop(onOutcome)));
+        () -> caller.submitRequest(request, credential, timeoutNanos, bindToDataLoop(onOutcome)));
   }
 
   @Override

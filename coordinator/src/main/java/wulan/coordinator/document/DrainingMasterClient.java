@@ -2,6 +2,7 @@ package wulan.coordinator.document;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.IndexUuid;
@@ -20,6 +21,7 @@ import wulan.state.index.IndexBlock;
 import wulan.state.index.IndexOptions;
 import wulan.state.index.IndexResolver;
 import wulan.state.index.IndexState;
+import wulan.state.job.Job;
 
 /**
  * The master client for clients' metadata changes. A write block or a change of an alias counts as
@@ -33,6 +35,11 @@ public record DrainingMasterClient(
   @Override
   public boolean hasResponsiveMaster() {
     return delegate.hasResponsiveMaster();
+  }
+
+  @Override
+  public MasterClient bindCredential(Job.@Nullable CredentialId newCredential) {
+    return new DrainingMasterClient(scheduler, delegate.bindCredential(newCredential), documents);
   }
 
   @Override

@@ -46,6 +46,7 @@ import wulan.state.StateChange;
 import wulan.state.StateDelta;
 import wulan.state.index.Alias;
 import wulan.state.index.IndexMetadata;
+import wulan.state.job.Job;
 import wulan.state.mapping.Mapping;
 import wulan.state.node.NodeInfo;
 import wulan.state.settings.Settings;
@@ -137,6 +138,11 @@ abstract class DocumentCoordinatorFixture {
     @Override
     public boolean hasResponsiveMaster() {
       return true;
+    }
+
+    @Override
+    public MasterClient bindCredential(Job.@Nullable CredentialId newCredential) {
+      return this;
     }
 
     @Override

@@ -22,6 +22,7 @@ import wulan.state.admin.PutCredentialRequest;
 import wulan.state.backup.BackupRequest;
 import wulan.state.index.CreateIndexRequest;
 import wulan.state.index.PutMappingRequest;
+import wulan.state.job.Job;
 import wulan.state.job.JobRequest;
 import wulan.state.node.ConfirmStoppedRequest;
 import wulan.state.node.ExcludeNodeRequest;
@@ -74,6 +75,7 @@ public final class MasterCalls {
    * @param firstTerm no earlier term can have executed an attempt of the request
    * @param precedingRequestId the last of {@link ClusterState#recentRequestIds} that the sender had
    *     applied before the first attempt, or 0
+   * @param credential that of the client for which the request is sent, if it can be deleted
    */
   @TypeId(511)
   public record Submit(
@@ -81,7 +83,8 @@ public final class MasterCalls {
       EncodedMessage request,
       @Since(value = 3, droppable = true) long term,
       @Since(value = 3, droppable = true) long firstTerm,
-      @Since(value = 3, droppable = true) long precedingRequestId)
+      @Since(value = 3, droppable = true) long precedingRequestId,
+      @Since(value = 5, droppable = true) Job.@Nullable CredentialId credential)
       implements Request<Outcome> {}
 
   /** The committed version that holds the outcome, and the handler's refusal if there was one. */

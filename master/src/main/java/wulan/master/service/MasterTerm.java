@@ -40,6 +40,7 @@ import wulan.state.MasterRequest;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
 import wulan.state.StateDelta;
+import wulan.state.job.Job;
 import wulan.state.node.NodeInfo;
 import wulan.state.node.NodeReport;
 
@@ -368,12 +369,21 @@ final class MasterTerm implements MasterContext {
             return;
           } else if (request.isConditional()) {
             components.executeRequest(builder, sender, request);
-          } else if (!earlierRequests.hasTakenEffect(sender, submit)
-              && executeWithinLimits(builder, sender, request)) {
-            builder.applyChange(
-                new StateChange.RecordRequest(EarlierRequests.computeRecordId(sender, submit)));
+          } else if (!earlierRequests.hasTakenEffect(sender, submit)) {
+            checkCredential(builder.getState(), submit.credential());
+            if (executeWithinLimits(builder, sender, request)) {
+              builder.applyChange(
+                  new StateChange.RecordRequest(EarlierRequests.computeRecordId(sender, submit)));
+            }
           }
         });
+  }
+
+  private static void checkCredential(ClusterState state, Job.@Nullable CredentialId credential) {
+    if (credential != null && !credential.existsIn(state)) {
+      throw new WulanException(
+          401, "security_exception", "the credential [" + credential.name() + "] was deleted");
+    }
   }
 
   /**

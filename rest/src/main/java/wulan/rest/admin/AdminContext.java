@@ -115,6 +115,16 @@ public record AdminContext(
     return RestResponse.ofJson(200, json.<JsonNode>setAll(otherFields));
   }
 
+  /** Returns a context whose changes need the credential of {@code request} when they execute. */
+  public AdminContext bindCredential(RestRequest request) {
+    return new AdminContext(
+        runtime,
+        clusterView,
+        masterClient.bindCredential(request.getAuthorizer().findCredentialId()),
+        clusterStats,
+        hasReturningShard);
+  }
+
   public Lane getLane() {
     return runtime.getLane(Lane.Kind.DATA);
   }
@@ -262,10 +272,12 @@ public record AdminContext(
     return prepareAction(
         request,
         (state, callback) ->
-            submitUpdate(
-                build.apply(state),
-                timeoutNanos,
-                continueWith(callback, acknowledged -> respond.accept(acknowledged, callback))));
+            bindCredential(request)
+                .submitUpdate(
+                    build.apply(state),
+                    timeoutNanos,
+                    continueWith(
+                        callback, acknowledged -> respond.accept(acknowledged, callback))));
   }
 
   /** Submits {@code request}, and once it is committed passes on whether it was acknowledged. */

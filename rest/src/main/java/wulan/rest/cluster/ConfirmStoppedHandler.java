@@ -23,6 +23,7 @@ public record ConfirmStoppedHandler(AdminContext context) implements RestHandler
     long timeoutNanos = AdminContext.parseMasterTimeout(request);
     return callback ->
         context
+            .bindCredential(request)
             .masterClient()
             .submitRequest(
                 new ConfirmStoppedRequest(nodes, context.clusterStats().get().appliedVersion()),

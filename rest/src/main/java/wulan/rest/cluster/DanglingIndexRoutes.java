@@ -51,15 +51,18 @@ public record DanglingIndexRoutes(AdminContext context) {
                 state,
                 callback,
                 stored ->
-                    context.submitUpdate(
-                        new MetadataRequest.DeleteDanglingIndex(resolveUuid(uuidText, stored)),
-                        timeoutNanos,
-                        callback.onResult(
-                            acknowledged ->
-                                callback.onSuccess(
-                                    RestResponse.ofJson(
-                                        202,
-                                        Json.createObject().put("acknowledged", acknowledged)))))));
+                    context
+                        .bindCredential(request)
+                        .submitUpdate(
+                            new MetadataRequest.DeleteDanglingIndex(resolveUuid(uuidText, stored)),
+                            timeoutNanos,
+                            callback.onResult(
+                                acknowledged ->
+                                    callback.onSuccess(
+                                        RestResponse.ofJson(
+                                            202,
+                                            Json.createObject()
+                                                .put("acknowledged", acknowledged)))))));
   }
 
   private void fetchShards(

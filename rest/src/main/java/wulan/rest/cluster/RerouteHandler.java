@@ -48,15 +48,16 @@ public record RerouteHandler(AdminContext context) implements RestHandler {
     return context.prepareAction(
         request,
         (state, callback) ->
-            submitCommands(
-                body.path("commands")
-                    .valueStream()
-                    .map(command -> parseCommand(state, command))
-                    .toList()
-                    .iterator(),
-                true,
-                timeoutNanos,
-                callback));
+            new RerouteHandler(context.bindCredential(request))
+                .submitCommands(
+                    body.path("commands")
+                        .valueStream()
+                        .map(command -> parseCommand(state, command))
+                        .toList()
+                        .iterator(),
+                    true,
+                    timeoutNanos,
+                    callback));
   }
 
   private void submitCommands(

@@ -1,9 +1,11 @@
 package wulan.rest.http;
 
+import org.jspecify.annotations.Nullable;
 import wulan.api.document.RequestAuthorization;
 import wulan.runtime.Callback;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
+import wulan.state.job.Job;
 
 /** The privileges of the client of one request. Thread-safe. */
 @FunctionalInterface
@@ -40,6 +42,11 @@ public interface Authorizer extends RequestAuthorization {
   /** Returns the name by which request memory is shared. Without security all clients have one. */
   default String getClientName() {
     return "";
+  }
+
+  /** Returns the client's credential if that can be deleted, or else null. */
+  default Job.@Nullable CredentialId findCredentialId() {
+    return null;
   }
 
   /** Returns whether a new cluster state can withdraw the client's privileges. */

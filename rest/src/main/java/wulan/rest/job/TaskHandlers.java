@@ -63,7 +63,8 @@ record TaskHandlers(
             : Selector.parseId(request);
     boolean named = request.getString("task_id") != null;
     return callback ->
-        finder.findTasks(selector, callback, result -> cancelTasks(result, named, callback));
+        finder.findTasks(
+            selector, callback, result -> cancelTasks(request, result, named, callback));
   }
 
   RestHandler.Action prepareRethrottle(RestRequest request) {
@@ -85,6 +86,7 @@ record TaskHandlers(
               jobs.rethrottleJob(
                   task.getNumber(),
                   rate,
+                  request.getAuthorizer().findCredentialId(),
                   callback.onResult(
                       _ ->
                           finder.findTasks(
@@ -139,7 +141,10 @@ record TaskHandlers(
 
   /** A task that is {@code named} by its ID and cannot be cancelled any more is a 404. */
   private void cancelTasks(
-      TaskFinder.Result result, boolean named, Callback<RestResponse> callback) {
+      RestRequest request,
+      TaskFinder.Result result,
+      boolean named,
+      Callback<RestResponse> callback) {
     ObjectNode json = renderList(result, "nodes");
     json.findParents("cancelled").forEach(task -> ((ObjectNode) task).put("cancelled", true));
     Set<TaskView> pendingTasks = new HashSet<>(result.tasks());
@@ -169,6 +174,7 @@ record TaskHandlers(
       if (task instanceof TaskView.OfJob) {
         jobs.cancelJob(
             task.getNumber(),
+            request.getAuthorizer().findCredentialId(),
             done.onResult(
                 state -> {
                   Job job = state.jobs().findJob(task.getNumber());

@@ -12,6 +12,7 @@ import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
 import wulan.state.Credential;
+import wulan.state.job.Job;
 
 /**
  * Authorizes one request of a credential of the cluster state. Each check reads the latest state.
@@ -71,6 +72,11 @@ final class CredentialAuthorizer implements Authorizer {
   @Override
   public String findCredentialName() {
     return name;
+  }
+
+  @Override
+  public synchronized Job.CredentialId findCredentialId() {
+    return new Job.CredentialId(name, checker.credential().secretHash());
   }
 
   @Override

@@ -59,13 +59,13 @@ public record CredentialRoutes(
             .put(
                 "api_key",
                 Base64.getEncoder().encodeToString((name + ":" + secret).getBytes(UTF_8)));
-    return callback -> submitChange(name, credential, response, callback);
+    return callback -> submitChange(request, name, credential, response, callback);
   }
 
   private RestHandler.Action prepareDelete(RestRequest request) {
     String name = parseName(request);
     return callback ->
-        submitChange(name, null, Json.createObject().put("acknowledged", true), callback);
+        submitChange(request, name, null, Json.createObject().put("acknowledged", true), callback);
   }
 
   private void listCredentials(Callback<RestResponse> callback) {
@@ -93,15 +93,18 @@ public record CredentialRoutes(
   }
 
   private void submitChange(
+      RestRequest request,
       String name,
       @Nullable Credential credential,
       JsonNode response,
       Callback<RestResponse> callback) {
-    masterClient.submitRequest(
-        new PutCredentialRequest(Ids.generateId(dataLoop.getRandom()), name, credential),
-        MasterClient.Completion.ACKNOWLEDGED,
-        TIMEOUT_NANOS,
-        callback.onResult(_ -> callback.onSuccess(RestResponse.ofJson(200, response))));
+    masterClient
+        .bindCredential(request.getAuthorizer().findCredentialId())
+        .submitRequest(
+            new PutCredentialRequest(Ids.generateId(dataLoop.getRandom()), name, credential),
+            MasterClient.Completion.ACKNOWLEDGED,
+            TIMEOUT_NANOS,
+            callback.onResult(_ -> callback.onSuccess(RestResponse.ofJson(200, response))));
   }
 
   private static String parseName(RestRequest request) {

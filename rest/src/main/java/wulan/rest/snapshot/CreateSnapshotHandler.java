@@ -50,6 +50,7 @@ record CreateSnapshotHandler(AdminContext context, SnapshotService service) impl
                   callback,
                   state -> sendResponse(state, spec.repository(), name, runId, waits, callback));
           context
+              .bindCredential(request)
               .masterClient()
               .submitRequest(
                   new BackupRequest.StartSnapshot(runId, name, spec),

@@ -65,15 +65,17 @@ record RepositoryRoutes(AdminContext context, SnapshotService service) {
     return context.prepareAction(
         request,
         (state, callback) ->
-            service.claimRepository(
-                state,
-                name,
-                timeoutNanos,
-                callback.onResult(
-                    _ ->
-                        callback.onSuccess(
-                            RestResponse.ofJson(
-                                200, Json.createObject().put("acknowledged", true))))));
+            service
+                .bindCredential(request.getAuthorizer().findCredentialId())
+                .claimRepository(
+                    state,
+                    name,
+                    timeoutNanos,
+                    callback.onResult(
+                        _ ->
+                            callback.onSuccess(
+                                RestResponse.ofJson(
+                                    200, Json.createObject().put("acknowledged", true))))));
   }
 
   private RestHandler.Action prepareGet(RestRequest request) {

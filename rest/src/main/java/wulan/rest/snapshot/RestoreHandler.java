@@ -65,20 +65,23 @@ record RestoreHandler(AdminContext context, SnapshotService service) implements 
     return context.prepareAction(
         request,
         (state, callback) ->
-            service.startRestore(
-                state,
-                repository,
-                spec,
-                timeoutNanos,
-                callback.onResult(
-                    run -> {
-                      if (waits) {
-                        awaitEnd(request, run, callback);
-                      } else {
-                        callback.onSuccess(
-                            RestResponse.ofJson(200, Json.createObject().put("accepted", true)));
-                      }
-                    })));
+            service
+                .bindCredential(request.getAuthorizer().findCredentialId())
+                .startRestore(
+                    state,
+                    repository,
+                    spec,
+                    timeoutNanos,
+                    callback.onResult(
+                        run -> {
+                          if (waits) {
+                            awaitEnd(request, run, callback);
+                          } else {
+                            callback.onSuccess(
+                                RestResponse.ofJson(
+                                    200, Json.createObject().put("accepted", true)));
+                          }
+                        })));
   }
 
   private void awaitEnd(

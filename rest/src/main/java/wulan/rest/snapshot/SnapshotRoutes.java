@@ -192,17 +192,19 @@ public final class SnapshotRoutes {
     return context.prepareAction(
         request,
         (state, callback) ->
-            service.deleteSnapshots(
-                state,
-                repository,
-                snapshots -> {
-                  selectSnapshots(repository, snapshots, listExcludedNames(patterns), true);
-                  return selectSnapshots(repository, snapshots, patterns, true);
-                },
-                timeoutNanos,
-                callback.onResult(
-                    _ ->
-                        callback.onSuccess(
-                            AdminContext.createAcknowledgement(true, Json.createObject())))));
+            service
+                .bindCredential(request.getAuthorizer().findCredentialId())
+                .deleteSnapshots(
+                    state,
+                    repository,
+                    snapshots -> {
+                      selectSnapshots(repository, snapshots, listExcludedNames(patterns), true);
+                      return selectSnapshots(repository, snapshots, patterns, true);
+                    },
+                    timeoutNanos,
+                    callback.onResult(
+                        _ ->
+                            callback.onSuccess(
+                                AdminContext.createAcknowledgement(true, Json.createObject())))));
   }
 }

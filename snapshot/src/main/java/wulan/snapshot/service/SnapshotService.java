@@ -3,6 +3,7 @@ package wulan.snapshot.service;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.replication.backup.BackupAccess;
@@ -24,6 +25,7 @@ import wulan.state.backup.BackupRequest;
 import wulan.state.backup.BackupRun;
 import wulan.state.backup.RepositoryDefinition;
 import wulan.state.backup.SnapshotOwner;
+import wulan.state.job.Job;
 
 /** The snapshot operations that clients ask any node for. Data loop only. */
 public final class SnapshotService {
@@ -45,6 +47,20 @@ public final class SnapshotService {
     client = new RepositoryClient(runtime, stores);
     verifier = new RepositoryVerifier(lane, client);
     registrationCheck = new RegistrationCheck(scheduler, client, verifier, stores);
+  }
+
+  private SnapshotService(SnapshotService original, Job.@Nullable CredentialId credential) {
+    runtime = original.runtime;
+    scheduler = original.scheduler;
+    masterClient = original.masterClient.bindCredential(credential);
+    client = original.client;
+    verifier = original.verifier;
+    registrationCheck = original.registrationCheck;
+  }
+
+  /** Returns a service for one request, which starts nothing once {@code credential} is deleted. */
+  public SnapshotService bindCredential(Job.@Nullable CredentialId credential) {
+    return new SnapshotService(this, credential);
   }
 
   /** Lets a master-eligible node supervise the snapshots whenever it is elected. */
@@ -251,10 +267,12 @@ public final class SnapshotService {
       Set<Long> runIds,
       long timeoutNanos,
       Callback<Unit> callback) {
-    masterClient.submitRequest(
-        new BackupRequest.EndDeletions(definition.name(), runIds.stream().sorted().toList()),
-        MasterClient.Completion.APPLIED_LOCALLY,
-        timeoutNanos,
-        callback.onResult(_ -> callback.onSuccess(Unit.INSTANCE)));
+    masterClient
+        .bindCredential(null)
+        .submitRequest(
+            new BackupRequest.EndDeletions(definition.name(), runIds.stream().sorted().toList()),
+            MasterClient.Completion.APPLIED_LOCALLY,
+            timeoutNanos,
+            callback.onResult(_ -> callback.onSuccess(Unit.INSTANCE)));
   }
 }

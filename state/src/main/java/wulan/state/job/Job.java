@@ -70,7 +70,12 @@ public record Job(
       @Since(value = 5, droppable = true) long decodedBytes) {}
 
   /** The hash distinguishes a credential from a later one with the same name. */
-  public record CredentialId(String name, String secretHash) {}
+  public record CredentialId(String name, String secretHash) {
+    public boolean existsIn(ClusterState state) {
+      Credential credential = state.credentials().get(name);
+      return credential != null && credential.secretHash().equals(secretHash);
+    }
+  }
 
   /** The alias that a live reindex moves from {@code source} to {@code destination}. */
   public record Swap(String alias, IndexUuid source, IndexUuid destination) {}
@@ -94,11 +99,7 @@ public record Job(
   /** Returns the 401 of a job whose credential {@code state} no longer has, or else null. */
   public @Nullable Failure findRevocation(ClusterState state) {
     CredentialId id = header.credential;
-    if (id == null) {
-      return null;
-    }
-    Credential credential = state.credentials().get(id.name);
-    return credential != null && credential.secretHash().equals(id.secretHash)
+    return id == null || id.existsIn(state)
         ? null
         : new Failure(
             401, "security_exception", "the job's credential [" + id.name + "] was deleted");

@@ -1,0 +1,56 @@
+package wulan.coordinator.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import wulan.coordinator.cluster.ControlPlaneCluster.ApplyChanges;
+import wulan.coordinator.cluster.ControlPlaneCluster.Node;
+import wulan.runtime.Callback;
+import wulan.runtime.Nanos;
+import wulan.state.Credential;
+import wulan.state.MasterClient;
+import wulan.state.StateChange;
+import wulan.state.job.Job;
+
+class RevokedCredentialTest {
+  /** The credential is kept, deleted, or replaced by one with the same name. */
+  @ParameterizedTest
+  @CsvSource({"hash,200", ",401", "other,401"})
+  void requestThatWaitsOnACutOffNodeNeedsItsCredential(String laterHash, int expectedStatus) {
+    ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(1, 1, 3);
+    Node sender = cluster.dataNodes.getLast();
+    Node operator = cluster.dataNodes.getFirst();
+    putCredential(operator, "hash");
+    cluster.network.partitionNetwork(
+        List.of(sender.getAddress()),
+        cluster.nodes.stream().filter(node -> node != sender).map(Node::getAddress).toList());
+    List<Integer> statuses = new ArrayList<>();
+    sender
+        .service
+        .getMasterClient()
+        .bindCredential(new Job.CredentialId("site", "hash"))
+        .submitRequest(
+            cluster.createAddIndex("listings"),
+            MasterClient.Completion.APPLIED_LOCALLY,
+            Nanos.ofSeconds(60),
+            Callback.createCallback(
+                _ -> statuses.add(200), failure -> statuses.add(failure.getFailure().status())));
+
+    putCredential(operator, laterHash);
+    cluster.network.healPartitions();
+    cluster.runUntil(() -> !statuses.isEmpty());
+
+    assertThat(statuses).containsExactly(expectedStatus);
+    assertThat(sender.hasIndex("listings")).isEqualTo(expectedStatus == 200);
+  }
+
+  private static void putCredential(Node node, String secretHash) {
+    Credential credential = secretHash == null ? null : new Credential(secretHash, List.of());
+    node.submitRequest(
+        new ApplyChanges(List.of(new StateChange.PutCredential("site", credential))),
+        MasterClient.Completion.ACKNOWLEDGED);
+  }
+}
