@@ -56,6 +56,10 @@ public record Composition(
         hybrid, promotion, cursor, pipelineName, newOrganicDepth, newPromotedDepth);
   }
 
+  public Composition withCursor(PageCursor newCursor) {
+    return new Composition(hybrid, promotion, newCursor, pipelineName, organicDepth, promotedDepth);
+  }
+
   public Composition withHybrid(Hybrid newHybrid) {
     return new Composition(newHybrid, promotion, cursor, pipelineName, organicDepth, promotedDepth);
   }

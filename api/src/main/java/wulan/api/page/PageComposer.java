@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.Hit;
 import wulan.api.search.HitComparator;
@@ -28,20 +29,44 @@ final class PageComposer {
     private final List<Candidate> candidates;
     private final HitComparator comparator;
     private final boolean isTruncated;
+    private final boolean hasStableKeys;
+    private final List<Hit> takenHits = new ArrayList<>();
     private int nextIndex;
     private boolean lacksHits;
 
-    CandidateQueue(List<Candidate> candidates, List<SortKey> sort, boolean isTruncated) {
+    /**
+     * Without {@code hasStableKeys}, a score depends on the order of other hits, which an edit can
+     * change. A position then treats all hits as tied.
+     */
+    CandidateQueue(
+        List<Candidate> candidates,
+        List<SortKey> sort,
+        boolean isTruncated,
+        boolean hasStableKeys) {
       this.candidates = candidates;
       this.comparator = new HitComparator(sort);
       this.isTruncated = isTruncated;
+      this.hasStableKeys = hasStableKeys;
     }
 
-    /** Counts the hits before {@code position}, or up to it, as those of earlier pages. */
-    void skipCandidates(Hit position, boolean includesPosition) {
+    private int compareKeys(Hit left, Hit right) {
+      return hasStableKeys ? comparator.compareKeys(left, right) : 0;
+    }
+
+    /** Its {@code tiedHits} are not skipped here, because they are not eligible at any rank. */
+    void skipToPosition(PageCursor.Position position) {
+      Hit last = position.lastHit();
+      if (last != null && position.tiedHits().isEmpty()) {
+        skipCandidates(hit -> comparator.compare(hit, last) <= 0);
+      } else if (last != null) {
+        skipCandidates(hit -> compareKeys(hit, last) < 0);
+      }
+    }
+
+    /** Counts the leading hits that {@code isEarlier} accepts as those of earlier pages. */
+    void skipCandidates(Predicate<Hit> isEarlier) {
       for (; nextIndex < candidates.size(); nextIndex++) {
-        int order = comparator.compare(candidates.get(nextIndex).ranked(), position);
-        if (order > 0 || (order == 0 && !includesPosition)) {
+        if (!isEarlier.test(candidates.get(nextIndex).ranked())) {
           return;
         }
         tryPlaceHit(candidates.get(nextIndex).ranked());
@@ -53,6 +78,7 @@ final class PageComposer {
       while (nextIndex < candidates.size()) {
         Candidate candidate = candidates.get(nextIndex++);
         if (tryPlaceHit(candidate.ranked())) {
+          takenHits.add(candidate.ranked());
           return candidate;
         }
       }
@@ -60,22 +86,35 @@ final class PageComposer {
       return null;
     }
 
-    /** Returns the position of the next candidate, which is never before {@code start}. */
+    /** Returns the position after the last hit that this page or an earlier one has taken. */
     PageCursor.Position getPosition(PageCursor.Position start) {
-      Hit last = nextIndex == 0 ? null : Rankings.removeTag(candidates.get(nextIndex - 1).ranked());
-      Hit startHit = start.lastHit();
+      if (takenHits.isEmpty()) {
+        return new PageCursor.Position(start.lastHit(), nextIndex, start.tiedHits());
+      }
+      Hit last = Rankings.removeTag(takenHits.getLast());
       return new PageCursor.Position(
-          last == null || (startHit != null && comparator.compare(last, startHit) < 0)
-              ? startHit
-              : new Hit(
-                  last.shardOrdinal(),
-                  last.seqNo(),
-                  0,
-                  last.score(),
-                  last.sortValues(),
-                  null,
-                  null),
-          nextIndex);
+          new Hit(
+              last.shardOrdinal(), last.seqNo(), 0, last.score(), last.sortValues(), null, null),
+          nextIndex,
+          listTiedHits(start));
+    }
+
+    private List<PageCursor.ShownHit> listTiedHits(PageCursor.Position start) {
+      Hit last = takenHits.getLast();
+      boolean tiesWithStart = start.lastHit() != null && compareKeys(start.lastHit(), last) == 0;
+      if (Rankings.getDocumentHash(last) == 0 || (tiesWithStart && start.tiedHits().isEmpty())) {
+        return List.of();
+      }
+      List<PageCursor.ShownHit> tiedHits =
+          new ArrayList<>(tiesWithStart ? start.tiedHits() : List.of());
+      for (Hit hit : takenHits) {
+        if (compareKeys(hit, last) == 0) {
+          tiedHits.add(
+              new PageCursor.ShownHit(
+                  Rankings.getDocumentHash(hit), HitHashes.hashGroup(hit.collapseKey())));
+        }
+      }
+      return tiedHits;
     }
   }
 
@@ -89,12 +128,22 @@ final class PageComposer {
   private final Set<DocumentKey> seenDocuments = new HashSet<>();
   private final Map<@Nullable Object, Integer> hitCountsByGroup = new HashMap<>();
 
+  // The tied hits of the cursor, which count even if an edit has moved them out of a ranking.
+  private final Set<Long> shownDocumentHashes = new HashSet<>();
+  private final Map<Long, Integer> shownCountsByGroupHash = new HashMap<>();
+
   /** {@code rankings} are the sorted hits of {@code searches}, which {@link Rankings} lists. */
   PageComposer(SearchBody body, List<SearchBody> searches, List<List<Hit>> rankings) {
     this.body = body;
     this.composition = requireNonNull(body.composition());
     this.start = Objects.requireNonNullElse(composition.cursor(), PageCursor.START);
     this.rankings = rankings;
+    for (PageCursor.Position position : List.of(start.organic(), start.promoted())) {
+      for (PageCursor.ShownHit hit : position.tiedHits()) {
+        shownDocumentHashes.add(hit.documentHash());
+        shownCountsByGroupHash.merge(hit.groupHash(), 1, Integer::sum);
+      }
+    }
     Hybrid hybrid = composition.hybrid();
     if (hybrid == null) {
       fuser = null;
@@ -103,11 +152,11 @@ final class PageComposer {
       fuser =
           new ScoreFuser(
               requireNonNull(hybrid.fusion()), rankings.subList(0, hybrid.queries().size()));
-      organic = new CandidateQueue(fuser.listCandidates(body.minScore()), List.of(), false);
+      organic = new CandidateQueue(fuser.listCandidates(body.minScore()), List.of(), false, false);
     }
     promoted =
         composition.promotion() == null
-            ? new CandidateQueue(List.of(), List.of(), false)
+            ? new CandidateQueue(List.of(), List.of(), false, true)
             : createQueue(searches.getLast(), rankings.getLast());
   }
 
@@ -138,7 +187,8 @@ final class PageComposer {
             : new PageCursor(
                 start.offset() + entries.size(),
                 organic.getPosition(start.organic()),
-                promoted.getPosition(start.promoted())),
+                promoted.getPosition(start.promoted()),
+                start.origin()),
         organic.lacksHits,
         promoted.lacksHits,
         fused.size(),
@@ -149,7 +199,10 @@ final class PageComposer {
     List<Candidate> candidates = new ArrayList<>(ranking.size());
     ranking.forEach(hit -> candidates.add(new Candidate(hit, hit)));
     return new CandidateQueue(
-        candidates, search.hits().sort(), ranking.size() >= search.hits().getLimit());
+        candidates,
+        search.hits().sort(),
+        ranking.size() >= search.hits().getLimit(),
+        search.rescore() == null);
   }
 
   private List<ComposedPage.Entry> placeHits(boolean explainsFusion) {
@@ -158,14 +211,11 @@ final class PageComposer {
       if (rankings.getLast().isEmpty()) {
         return entries;
       }
-      organic.skipCandidates(rankings.getLast().getFirst(), false);
+      Hit first = rankings.getLast().getFirst();
+      organic.skipCandidates(hit -> organic.comparator.compare(hit, first) < 0);
     }
-    if (start.organic().lastHit() != null) {
-      organic.skipCandidates(start.organic().lastHit(), true);
-    }
-    if (start.promoted().lastHit() != null) {
-      promoted.skipCandidates(start.promoted().lastHit(), true);
-    }
+    organic.skipToPosition(start.organic());
+    promoted.skipToPosition(start.promoted());
     Promotion promotion = composition.promotion();
     while (entries.size() < body.hits().getLimit()) {
       Candidate candidate =
@@ -191,9 +241,17 @@ final class PageComposer {
 
   /** Returns whether {@code hit} is eligible. It is not eligible afterwards. */
   private boolean tryPlaceHit(Hit hit) {
-    return seenDocuments.add(new DocumentKey(hit))
+    return !shownDocumentHashes.contains(Rankings.getDocumentHash(hit))
+        && seenDocuments.add(new DocumentKey(hit))
         && (body.collapse() == null
             || hitCountsByGroup.merge(hit.collapseKey(), 1, Integer::sum)
-                <= body.collapse().maxHitsPerGroup());
+                <= body.collapse().maxHitsPerGroup() - countShownHits(hit));
+  }
+
+  /** Returns how many of the cursor's tied hits are in the group of {@code hit}. */
+  private int countShownHits(Hit hit) {
+    return shownCountsByGroupHash.isEmpty()
+        ? 0
+        : shownCountsByGroupHash.getOrDefault(HitHashes.hashGroup(hit.collapseKey()), 0);
   }
 }

@@ -1,38 +1,74 @@
 package wulan.api.page;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashSet;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.Hit;
 import wulan.api.search.SortKey;
+import wulan.runtime.IndexUuid;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.BinaryReader;
 import wulan.runtime.codec.BinaryWriter;
+import wulan.runtime.codec.Since;
 
 /**
  * The end of a composed page. The hits up to each position have been shown or skipped, so they
  * determine which later hits are duplicates or exceed the limit of their group.
  *
  * @param offset the number of hits on the earlier pages
+ * @param origin null until the coordinator sets it, and before the upgrade from 0.4.0 is finalized
  */
-public record PageCursor(int offset, Position organic, Position promoted) {
+public record PageCursor(
+    int offset,
+    Position organic,
+    Position promoted,
+    @Since(value = 5, droppable = true) @Nullable Origin origin) {
   /** The token of {@link #START}. */
   public static final String START_TOKEN = "*";
 
-  public static final PageCursor START = new PageCursor(0, Position.START, Position.START);
+  public static final PageCursor START = new PageCursor(0, Position.START, Position.START, null);
 
+  /** Release 0.4.0 reads the same version, and ignores the bytes after the two positions. */
   private static final int TOKEN_VERSION = 1;
+
+  /**
+   * What all pages of one result list have in common.
+   *
+   * @param nowMillis the value of {@code now} on the first page
+   * @param indexHashes one hash of the UUID of each index that the earlier pages have searched
+   */
+  public record Origin(long nowMillis, List<Integer> indexHashes) {}
+
+  /**
+   * A hit of an earlier page.
+   *
+   * @param documentHash the result of {@link HitHashes#hashDocument}
+   * @param groupHash the result of {@link HitHashes#hashGroup}
+   */
+  public record ShownHit(long documentHash, long groupHash) {}
 
   /**
    * A position in one ranking.
    *
    * @param lastHit the last hit before the position, with only the values that order it
    * @param depth the number of hits before the position. Writes change it, so it is an estimate
+   * @param tiedHits the shown hits that tie with {@code lastHit}, which is one of them. An edit
+   *     changes the order of ties, so only these are before the position. If it is empty, the shard
+   *     ordinal and the sequence number of {@code lastHit} divide the ties
    */
-  public record Position(@Nullable Hit lastHit, int depth) {
-    public static final Position START = new Position(null, 0);
+  public record Position(
+      @Nullable Hit lastHit,
+      int depth,
+      @Since(value = 5, droppable = true) List<ShownHit> tiedHits) {
+    public static final Position START = new Position(null, 0, List.of());
+
+    Position withTiedHits(List<ShownHit> newTiedHits) {
+      return new Position(lastHit, depth, newTiedHits);
+    }
 
     /** Throws a 400 if the position is from a search with another number of sort keys. */
     public void checkSort(List<SortKey> sort) {
@@ -47,7 +83,27 @@ public record PageCursor(int offset, Position organic, Position promoted) {
   /** Returns the position after all hits with {@code score}, in a ranking without sort keys. */
   public static PageCursor createAfterScore(float score) {
     Hit last = new Hit(Integer.MAX_VALUE, Long.MAX_VALUE, 0, score, List.of(), null, null);
-    return new PageCursor(0, new Position(last, 0), Position.START);
+    return new PageCursor(0, new Position(last, 0, List.of()), Position.START, null);
+  }
+
+  /**
+   * Returns this cursor for a page that searches {@code indices} at {@code nowMillis}. Throws a 400
+   * if an index of the earlier pages is not among them, because its replacement can have other
+   * scores and sort values.
+   */
+  public PageCursor bindToSearch(List<IndexUuid> indices, long nowMillis) {
+    List<Integer> indexHashes = indices.stream().map(uuid -> Long.hashCode(uuid.value())).toList();
+    if (origin != null && !new HashSet<>(indexHashes).containsAll(origin.indexHashes())) {
+      throw WulanException.createIllegalArgument(
+          "[cursor] is from a search of an index that this search does not include, because an alias has moved or the index was deleted; start again with the cursor ["
+              + START_TOKEN
+              + "]");
+    }
+    return new PageCursor(
+        offset,
+        organic,
+        promoted,
+        new Origin(origin == null ? nowMillis : origin.nowMillis(), indexHashes));
   }
 
   /** Decodes {@link #START_TOKEN} or a result of {@link #toToken}. Any other text is a 400. */
@@ -60,7 +116,16 @@ public record PageCursor(int offset, Position organic, Position promoted) {
       BinaryReader reader = new BinaryReader(bytes);
       if (reader.readFixedInt() == computeChecksum(ByteBuffer.wrap(bytes))
           && reader.readByte() == TOKEN_VERSION) {
-        return new PageCursor(readCount(reader), readPosition(reader), readPosition(reader));
+        int offset = readCount(reader);
+        Position organic = readPosition(reader);
+        Position promoted = readPosition(reader);
+        return reader.getOffset() < bytes.length
+            ? new PageCursor(
+                offset,
+                organic.withTiedHits(readTiedHits(reader)),
+                promoted.withTiedHits(readTiedHits(reader)),
+                readOrigin(reader))
+            : new PageCursor(offset, organic, promoted, null);
       }
     } catch (RuntimeException _) {
       // Reported below.
@@ -76,6 +141,13 @@ public record PageCursor(int offset, Position organic, Position promoted) {
     writer.writeLong(offset);
     writePosition(writer, organic);
     writePosition(writer, promoted);
+    if (origin != null) {
+      writeTiedHits(writer, organic.tiedHits());
+      writeTiedHits(writer, promoted.tiedHits());
+      writer.writeLong(origin.nowMillis());
+      writer.writeInt(origin.indexHashes().size());
+      origin.indexHashes().forEach(writer::writeFixedInt);
+    }
     writer.setFixedInt(0, computeChecksum(writer.asByteBuffer()));
     return Base64.getUrlEncoder().withoutPadding().encodeToString(writer.toByteArray());
   }
@@ -97,7 +169,33 @@ public record PageCursor(int offset, Position organic, Position promoted) {
 
   private static Position readPosition(BinaryReader reader) {
     int depth = readCount(reader);
-    return new Position(reader.readByte() == 0 ? null : Hit.CODEC.readValue(reader), depth);
+    return new Position(
+        reader.readByte() == 0 ? null : Hit.CODEC.readValue(reader), depth, List.of());
+  }
+
+  private static void writeTiedHits(BinaryWriter writer, List<ShownHit> hits) {
+    writer.writeInt(hits.size());
+    for (ShownHit hit : hits) {
+      writer.writeFixedLong(hit.documentHash());
+      writer.writeLong(hit.groupHash());
+    }
+  }
+
+  private static List<ShownHit> readTiedHits(BinaryReader reader) {
+    List<ShownHit> hits = new ArrayList<>();
+    for (int count = readCount(reader); hits.size() < count; ) {
+      hits.add(new ShownHit(reader.readFixedLong(), reader.readLong()));
+    }
+    return hits;
+  }
+
+  private static Origin readOrigin(BinaryReader reader) {
+    long nowMillis = reader.readLong();
+    List<Integer> indexHashes = new ArrayList<>();
+    for (int count = readCount(reader); indexHashes.size() < count; ) {
+      indexHashes.add(reader.readFixedInt());
+    }
+    return new Origin(nowMillis, indexHashes);
   }
 
   private static int readCount(BinaryReader reader) {

@@ -27,9 +27,12 @@ import wulan.api.search.SortKey;
  *
  * <p>The organic rankings come first: one for each query of a hybrid search, and otherwise one. A
  * last ranking has the promoted hits, or the first hit after {@code search_after}. The hits of all
- * rankings travel in one {@link Hits}, each with the index of its ranking as a last sort value.
+ * rankings travel in one {@link Hits}, each with a tag as its last sort value. The tag has the
+ * index of the ranking in its low bits, and above them the document hash or 0.
  */
 public final class Rankings {
+  private static final int RANKING_INDEX_BITS = Long.SIZE - HitHashes.DOCUMENT_HASH_BITS;
+
   private final SearchBody body;
   private final Composition composition;
   private final List<SearchBody> searches = new ArrayList<>();
@@ -101,16 +104,23 @@ public final class Rankings {
     return composition.promotion() != null && getRankingIndex(taggedHit) == organicCount;
   }
 
-  /** Combines the results of {@link #listSearches}. */
-  public List<Hit> combineRankings(List<Hits> rankings) {
+  /** Returns whether {@link #combineRankings} needs the hash of each hit's document. */
+  public boolean needsDocumentHashes() {
+    PageCursor cursor = composition.cursor();
+    return cursor != null && cursor.origin() != null;
+  }
+
+  /** Combines the results of {@link #listSearches}. {@code documentHashes} can be empty. */
+  public List<Hit> combineRankings(List<Hits> rankings, Map<DocumentKey, Long> documentHashes) {
     List<List<Hit>> taggedRankings = new ArrayList<>(rankings.size());
     for (Hits ranking : rankings) {
-      Long index = (long) taggedRankings.size();
+      long index = taggedRankings.size();
       List<Hit> taggedHits = new ArrayList<>(ranking.hits().size());
       for (Hit hit : ranking.hits()) {
         List<@Nullable Object> values = new ArrayList<>(hit.sortValues().size() + 1);
         values.addAll(hit.sortValues());
-        values.add(index);
+        values.add(
+            (documentHashes.getOrDefault(new DocumentKey(hit), 0L) << RANKING_INDEX_BITS) | index);
         taggedHits.add(hit.withSortValues(values));
       }
       taggedRankings.add(taggedHits);
@@ -164,7 +174,16 @@ public final class Rankings {
   }
 
   private static int getRankingIndex(Hit taggedHit) {
-    return ((Long) requireNonNull(taggedHit.sortValues().getLast())).intValue();
+    return (int) (getTag(taggedHit) & ((1 << RANKING_INDEX_BITS) - 1));
+  }
+
+  /** Returns 0 unless {@link #needsDocumentHashes} held on the hit's node. */
+  static long getDocumentHash(Hit taggedHit) {
+    return getTag(taggedHit) >>> RANKING_INDEX_BITS;
+  }
+
+  private static long getTag(Hit taggedHit) {
+    return (Long) requireNonNull(taggedHit.sortValues().getLast());
   }
 
   private List<List<Hit>> mergeRankings(List<Hits> parts) {

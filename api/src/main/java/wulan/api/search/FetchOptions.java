@@ -39,6 +39,21 @@ public record FetchOptions(
           false,
           List.of());
 
+  public FetchOptions withSource(SourceFilter newSource) {
+    return new FetchOptions(
+        newSource,
+        includeId,
+        includeVersion,
+        includeSeqNo,
+        explain,
+        storedFields,
+        docValueFields,
+        highlight,
+        sourceFields,
+        includeNamedQueryScores,
+        scriptFields);
+  }
+
   /** With {@code ignoresFailure}, a hit on which the script fails lacks the field. */
   public record ScriptField(String name, Script script, boolean ignoresFailure) {}
 

@@ -16,14 +16,20 @@ public final class HitComparator implements Comparator<Hit> {
   /** Throws a 400 if two indices give one sort key values of incomparable types. */
   @Override
   public int compare(Hit left, Hit right) {
-    int order = sort.isEmpty() ? Float.compare(right.score(), left.score()) : 0;
-    for (int i = 0; order == 0 && i < sort.size(); i++) {
-      order = compareByKey(sort.get(i), left.sortValues().get(i), right.sortValues().get(i));
-    }
+    int order = compareKeys(left, right);
     if (order == 0) {
       order = Integer.compare(left.shardOrdinal(), right.shardOrdinal());
     }
     return order != 0 ? order : Long.compare(left.seqNo(), right.seqNo());
+  }
+
+  /** Compares only the sort keys or the score, and so returns 0 for hits that tie. */
+  public int compareKeys(Hit left, Hit right) {
+    int order = sort.isEmpty() ? Float.compare(right.score(), left.score()) : 0;
+    for (int i = 0; order == 0 && i < sort.size(); i++) {
+      order = compareByKey(sort.get(i), left.sortValues().get(i), right.sortValues().get(i));
+    }
+    return order;
   }
 
   /** Returns a negative number if {@code left} ranks before {@code right} under {@code key}. */

@@ -68,7 +68,7 @@ public final class SearchCoordinator {
   private static final int SHARE_FACTOR = 1;
 
   /** The longest wait for admission, and for the state lease. */
-  private static final long LEASE_TIMEOUT_NANOS = Nanos.ofSeconds(5);
+  public static final long LEASE_TIMEOUT_NANOS = Nanos.ofSeconds(5);
 
   private static final long SELECT_TIMEOUT_NANOS = Nanos.ofSeconds(10);
 

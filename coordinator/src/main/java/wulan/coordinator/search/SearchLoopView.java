@@ -18,7 +18,7 @@ public record SearchLoopView(ClusterView view, Scheduler dataLoop, Scheduler sea
   }
 
   /** As {@link ClusterView#awaitLease}. */
-  void awaitLease(long timeoutNanos, Callback<ClusterState> callback) {
+  public void awaitLease(long timeoutNanos, Callback<ClusterState> callback) {
     if (view.hasLease()) {
       callback.onSuccess(view.getState());
     } else {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static wulan.coordinator.search.SimulatedSearchCluster.createPageRequest;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -152,6 +153,64 @@ class ScrollRetryTest {
         .isInstanceOfSatisfying(
             WulanException.class,
             failure -> assertThat(failure.getFailure().status()).isEqualTo(503));
+  }
+
+  @Test
+  void failsAScrollWhoseOpeningRequestReachesARestartedNode() {
+    List<SearchMessages.ShardsRequest> openings = new ArrayList<>();
+    List<Node> receivers = new ArrayList<>();
+    Cancellable recorder =
+        cluster
+            .simulation
+            .getNetwork()
+            .addFilter(
+                (_, destination, message) -> {
+                  if (message instanceof Rpc.Call call
+                      && call.request() instanceof SearchMessages.ShardsRequest request
+                      && request.contextId() == 0) {
+                    openings.add(request);
+                    cluster.nodes.stream()
+                        .filter(node -> node.machine.getAddress().equals(destination))
+                        .forEach(receivers::add);
+                  }
+                  return true;
+                });
+    cluster.simulation.getNetwork().setEncodingMessages(false);
+    ContextId id = openScroll();
+    recorder.cancelTask();
+    Node restarted = cluster.restartNode(receivers.getFirst());
+    cluster
+        .getClientNode()
+        .runtime
+        .getLane(Lane.Kind.SEARCH)
+        .scheduler()
+        .executeTask(
+            () ->
+                cluster
+                    .getClientNode()
+                    .runtime
+                    .getLane(Lane.Kind.SEARCH)
+                    .rpc()
+                    .callNode(
+                        restarted.machine.getAddress(),
+                        openings.getFirst(),
+                        Nanos.ofSeconds(1),
+                        Callback.createCallback(_ -> {}, _ -> {})));
+    cluster.simulation.runFor(Nanos.ofSeconds(1));
+
+    assertThat(restarted.readerReferenceCount).isZero();
+    assertThatThrownBy(() -> readPageAfter(id, 0)).hasMessageContaining("shards fail");
+  }
+
+  @Test
+  void refusesAPageWhileTheNodeOfTheScrollHasNoStateLease() {
+    ContextId id = openScroll();
+    cluster.getClientNode().leaseExpired = true;
+    assertThatThrownBy(() -> readPageAfter(cluster.nodes.getFirst(), id, 0, false))
+        .hasMessageContaining("state lease");
+
+    cluster.getClientNode().leaseExpired = false;
+    assertPage(readPageAfter(cluster.nodes.getFirst(), id, 0, false), 1);
   }
 
   private Cancellable dropRenewals() {

@@ -7,12 +7,17 @@ import static wulan.coordinator.search.SimulatedSearchCluster.SHARD_COUNT;
 import static wulan.coordinator.search.SimulatedSearchCluster.createFacetRequest;
 import static wulan.coordinator.search.SimulatedSearchCluster.createPageRequest;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import wulan.api.search.Collapse;
+import wulan.api.search.HitsRequest;
+import wulan.api.search.SearchBody;
 import wulan.api.search.SearchResponse;
 import wulan.api.search.ShardFailure;
 import wulan.coordinator.search.SimulatedSearchCluster.Node;
@@ -112,6 +117,85 @@ class SearchConsistencyTest {
     assertThat(lateNode.mappingVersions).containsOnly(1L);
     assertThat(response.failures()).isEmpty();
     assertThat(response.hits().totalCount()).isEqualTo(SHARD_COUNT * DOCUMENTS_PER_SHARD);
+  }
+
+  @Test
+  void repeatsARefusedSearchAfterAnotherNodeHasAppliedTheMappingDuringItsWait() {
+    cluster.simulation.getNetwork().setEncodingMessages(false);
+    cluster.addField("title");
+    cluster.nodes.forEach(node -> node.outdatedState = node.getState());
+    cluster.addField("color");
+    cluster.nodes.forEach(node -> node.sortField = "color");
+    Node waitingNode = cluster.nodes.getFirst();
+    waitingNode.acquisitionListener = () -> waitingNode.outdatedState = null;
+    cluster.simulation.scheduleEvent(
+        Nanos.ofMillis(5), () -> cluster.nodes.forEach(node -> node.outdatedState = null));
+
+    assertThat(waitingNode.searchShards(createPageRequest(5)).failures()).isEmpty();
+  }
+
+  @Test
+  void searchesTheInnerHitsOfACollapseOnTheReadersOfTheirHits() {
+    List<Integer> searchCountsAtAcquisition = new ArrayList<>();
+    cluster.nodes.forEach(
+        node ->
+            node.acquisitionListener =
+                () -> searchCountsAtAcquisition.add(cluster.countLimits.size()));
+
+    SearchResponse response = cluster.getClientNode().searchShards(createCollapseRequest());
+
+    assertThat(response.innerHits().getFirst().get("more").hits()).isNotEmpty();
+    assertThat(searchCountsAtAcquisition).containsOnly(0);
+    cluster.simulation.runFor(Nanos.ofSeconds(1));
+    assertThat(cluster.nodes).allSatisfy(node -> assertThat(node.readerReferenceCount).isZero());
+  }
+
+  @Test
+  void repeatsACollapseOnOtherCopiesIfANodeFailsBeforeItsInnerHits() {
+    cluster.nodes.forEach(
+        node ->
+            node.searchListener =
+                () -> {
+                  if (node.searchCount == 2
+                      && cluster.nodes.stream().allMatch(each -> each.failingShards.isEmpty())) {
+                    IntStream.range(0, SHARD_COUNT).forEach(node.failingShards::add);
+                    cluster.markSlow(node);
+                  }
+                });
+
+    SearchResponse response = cluster.getClientNode().searchShards(createCollapseRequest());
+
+    assertThat(cluster.nodes).anyMatch(node -> !node.failingShards.isEmpty());
+    assertThat(response.failures()).isEmpty();
+    assertThat(response.innerHits().getFirst().get("more").hits()).isNotEmpty();
+  }
+
+  @Test
+  void reportsAnUnassignedShardOfACollapseWithInnerHits() {
+    cluster.unassignShard(4);
+
+    SearchResponse response = cluster.getClientNode().searchShards(createCollapseRequest());
+
+    assertThat(response.failures()).map(ShardFailure::shard).containsExactly(4);
+    assertThat(response.innerHits().getFirst().get("more").hits()).isNotEmpty();
+  }
+
+  private static SearchRequest createCollapseRequest() {
+    SearchRequest page = createPageRequest(5);
+    HitsRequest hits = page.body().hits();
+    Collapse collapse = new Collapse("seller", Map.of("more", hits), Map.of(), 1, 1);
+    return page.withBody(
+        new SearchBody(
+            page.body().query(),
+            null,
+            null,
+            hits,
+            null,
+            collapse,
+            SearchBody.COUNT_ALL,
+            0,
+            List.of(),
+            null));
   }
 
   @Test

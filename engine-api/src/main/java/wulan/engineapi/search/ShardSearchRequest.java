@@ -13,6 +13,7 @@ import wulan.runtime.network.Message;
  * @param statistics the statistics to score with, or null for each shard's own
  * @param defersTopHits whether a node can return hits of {@code top_hits} without their content
  * @param hashesDoubles always true
+ * @param aliasNowMillis the value of {@code now} in alias filters, or null for {@code nowMillis}
  */
 @TypeId(790)
 public record ShardSearchRequest(
@@ -20,21 +21,38 @@ public record ShardSearchRequest(
     long nowMillis,
     @Nullable ScoreStatistics statistics,
     @Since(value = 3, droppable = true) boolean defersTopHits,
-    @Since(value = 3, droppable = true) boolean hashesDoubles)
+    @Since(value = 3, droppable = true) boolean hashesDoubles,
+    @Since(value = 5, droppable = true) @Nullable Long aliasNowMillis)
     implements Message {
   public ShardSearchRequest(SearchBody body, long nowMillis, @Nullable ScoreStatistics statistics) {
-    this(body, nowMillis, statistics, false, true);
+    this(body, nowMillis, statistics, false, true, null);
   }
 
   public ShardSearchRequest withDeferredTopHits(boolean newDefersTopHits) {
-    return new ShardSearchRequest(body, nowMillis, statistics, newDefersTopHits, hashesDoubles);
+    return new ShardSearchRequest(
+        body, nowMillis, statistics, newDefersTopHits, hashesDoubles, aliasNowMillis);
   }
 
   public ShardSearchRequest withStatistics(ScoreStatistics newStatistics) {
-    return new ShardSearchRequest(body, nowMillis, newStatistics, defersTopHits, hashesDoubles);
+    return new ShardSearchRequest(
+        body, nowMillis, newStatistics, defersTopHits, hashesDoubles, aliasNowMillis);
+  }
+
+  /**
+   * Returns this request at the time of a cursor. Alias filters keep the current time, because they
+   * can confine a credential, and a client can forge a cursor.
+   */
+  public ShardSearchRequest withCursorTime(long cursorMillis) {
+    return new ShardSearchRequest(
+        body, cursorMillis, statistics, defersTopHits, hashesDoubles, getAliasNowMillis());
+  }
+
+  public long getAliasNowMillis() {
+    return aliasNowMillis == null ? nowMillis : aliasNowMillis;
   }
 
   public ShardSearchRequest withBody(SearchBody newBody) {
-    return new ShardSearchRequest(newBody, nowMillis, statistics, defersTopHits, hashesDoubles);
+    return new ShardSearchRequest(
+        newBody, nowMillis, statistics, defersTopHits, hashesDoubles, aliasNowMillis);
   }
 }

@@ -23,9 +23,14 @@ record CompiledQueries(
     QueryCompiler compiler =
         new QueryCompiler(shard.index(), schemas.getSchema(shard.index()), request.nowMillis())
             .setKnnScope(KnnExecutor.createScope(shard));
+    QueryCompiler aliasCompiler =
+        request.getAliasNowMillis() == request.nowMillis()
+            ? compiler
+            : new QueryCompiler(shard.index(), compiler.getSchema(), request.getAliasNowMillis())
+                .setKnnScope(KnnExecutor.createScope(shard));
     return new CompiledQueries(
         compiler,
-        shard.filter() == null ? null : compiler.compileQuery(shard.filter()),
+        shard.filter() == null ? null : aliasCompiler.compileQuery(shard.filter()),
         compiler.compileQuery(body.query()),
         body.postFilter() == null ? null : compiler.compileQuery(body.postFilter()));
   }

@@ -4,12 +4,20 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import wulan.api.document.SourceFilter;
+import wulan.api.page.DocumentKey;
+import wulan.api.page.HitHashes;
 import wulan.api.page.Rankings;
+import wulan.api.query.Query;
+import wulan.api.search.FetchOptions;
 import wulan.api.search.Hit;
 import wulan.api.search.Hits;
+import wulan.api.search.HitsRequest;
 import wulan.api.search.SearchBody;
 import wulan.engineapi.search.NodeSearcher;
 import wulan.engineapi.search.NodeSearcher.PreparedSearch;
@@ -17,6 +25,7 @@ import wulan.engineapi.search.NodeSearcher.Shard;
 import wulan.engineapi.search.PartialResult;
 import wulan.engineapi.search.ScoreStatistics;
 import wulan.engineapi.search.ShardSearchRequest;
+import wulan.runtime.ShardId;
 import wulan.runtime.memory.MemoryBudget;
 import wulan.runtime.memory.MemoryBudgets;
 
@@ -25,10 +34,18 @@ import wulan.runtime.memory.MemoryBudgets;
  */
 final class ComposedSearch implements PreparedSearch {
   @FunctionalInterface
-  private interface SearchRunner<X extends Exception> {
-    @Nullable PartialResult runSearch(PreparedSearch search) throws X;
+  private interface SearchRunner {
+    @Nullable PartialResult runSearch(PreparedSearch search) throws IOException;
   }
 
+  private static final SearchBody ID_SEARCH =
+      SearchBody.createBody(
+          Query.MATCH_ALL,
+          new HitsRequest(
+              0, 0, List.of(), false, FetchOptions.DEFAULT.withSource(SourceFilter.NONE)));
+
+  private final NodeSearcher searcher;
+  private final ShardSearchRequest idRequest;
   private final Rankings rankings;
 
   /** One for each ranking, and then the summary search if there is one. */
@@ -37,6 +54,8 @@ final class ComposedSearch implements PreparedSearch {
   private final int summaryIndex;
 
   ComposedSearch(NodeSearcher searcher, ShardSearchRequest request) {
+    this.searcher = searcher;
+    idRequest = new ShardSearchRequest(ID_SEARCH, request.nowMillis(), null);
     rankings = new Rankings(request.body());
     for (SearchBody body : rankings.listSearches()) {
       searches.add(searcher.prepareSearch(request.withBody(body)));
@@ -107,17 +126,25 @@ final class ComposedSearch implements PreparedSearch {
   @Override
   public @Nullable PartialResult trySearchPart(
       List<Shard> shards, int part, int partCount, Runnable checkDeadline) {
-    return runSearches(search -> search.trySearchPart(shards, part, partCount, checkDeadline));
+    try {
+      return runSearches(
+          search -> search.trySearchPart(shards, part, partCount, checkDeadline),
+          shards,
+          checkDeadline);
+    } catch (IOException _) {
+      return null; // The search of whole shards then attributes the failure to its shard.
+    }
   }
 
   @Override
   public PartialResult searchShards(List<Shard> shards, Runnable checkDeadline) throws IOException {
-    return requireNonNull(runSearches(search -> search.searchShards(shards, checkDeadline)));
+    return requireNonNull(
+        runSearches(search -> search.searchShards(shards, checkDeadline), shards, checkDeadline));
   }
 
   /** Returns null if one search does. Each result is reserved while the later searches run. */
-  private <X extends Exception> @Nullable PartialResult runSearches(SearchRunner<X> runner)
-      throws X {
+  private @Nullable PartialResult runSearches(
+      SearchRunner runner, List<Shard> shards, Runnable checkDeadline) throws IOException {
     List<PartialResult> results = new ArrayList<>(searches.size());
     try (MemoryBudget.Reservation memory =
         MemoryBudgets.getCurrent().responses.createReservation()) {
@@ -129,13 +156,38 @@ final class ComposedSearch implements PreparedSearch {
         memory.reserveBytes(result.estimateBytes());
         results.add(result);
       }
-      return combineResults(results);
+      return combineResults(results, shards, checkDeadline);
     }
   }
 
-  private PartialResult combineResults(List<PartialResult> results) {
+  private PartialResult combineResults(
+      List<PartialResult> results, List<Shard> shards, Runnable checkDeadline) throws IOException {
     List<Hits> rankedHits =
         results.stream().limit(rankings.listSearches().size()).map(PartialResult::hits).toList();
-    return results.get(summaryIndex).withHits(rankings.combineRankings(rankedHits));
+    Map<DocumentKey, Long> documentHashes =
+        rankings.needsDocumentHashes()
+            ? hashDocuments(rankedHits, shards, checkDeadline)
+            : Map.of();
+    return results.get(summaryIndex).withHits(rankings.combineRankings(rankedHits, documentHashes));
+  }
+
+  private Map<DocumentKey, Long> hashDocuments(
+      List<Hits> rankedHits, List<Shard> shards, Runnable checkDeadline) throws IOException {
+    List<Hit> hits =
+        rankedHits.stream()
+            .flatMap(ranking -> ranking.hits().stream())
+            .map(hit -> hit.withSortValues(List.of()))
+            .toList();
+    Map<Integer, ShardId> shardIds = new HashMap<>();
+    shards.forEach(shard -> shardIds.put(shard.ordinal(), shard.id()));
+    Map<DocumentKey, Long> hashes = new HashMap<>();
+    for (Hit hit : searcher.fetchHits(idRequest, shards, hits, checkDeadline)) {
+      hashes.put(
+          new DocumentKey(hit),
+          HitHashes.hashDocument(
+              requireNonNull(shardIds.get(hit.shardOrdinal())),
+              requireNonNull(requireNonNull(hit.content()).id())));
+    }
+    return hashes;
   }
 }

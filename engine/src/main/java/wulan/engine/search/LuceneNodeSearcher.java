@@ -510,7 +510,7 @@ public final class LuceneNodeSearcher implements NodeSearcher {
       IndexSchema schema = schemas.getSchema(first.index());
       AliasConfinement confinement =
           new AliasConfinement(
-              new QueryCompiler(first.index(), schema, job.nowMillis())
+              new QueryCompiler(first.index(), schema, job.getAliasNowMillis())
                   .compileQuery(first.filter()),
               schema);
       for (Shard shard : indexShards) {

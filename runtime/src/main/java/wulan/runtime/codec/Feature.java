@@ -21,6 +21,9 @@ public enum Feature {
   /** The marker of an excluded document names its index, and refuses older copies from others. */
   MARKER_SOURCES(5),
 
+  /** A cursor names its indices, its time and the documents that tie with its position. */
+  CURSOR_ORIGINS(5),
+
   /** An index states that no live reindex has given it a record of format version 3. */
   STAMPED_INDICES(5),
   ;

@@ -100,6 +100,25 @@ class ResultPageApiTest {
   }
 
   @Test
+  void listsAPromotedHitAmongTheInnerHitsOfItsGroup() {
+    JsonNode hit =
+        sendSearch(
+                "/listings/_search",
+                """
+                {'query': {'term': {'seller': 0}}, 'collapse': {'field': 'seller', 'inner_hits': {'name': 'more'}},
+                 'promote': {'query': {'term': {'price': 25}}, 'positions': 0}}""")
+            .at("/hits/hits/0");
+    assertThat(listIds(hit.at("/inner_hits/more"))).containsExactly("25");
+  }
+
+  @Test
+  void continuesACollapsedSearchAfterItsFieldAndAUniqueKey() {
+    String body =
+        "{'size': 2, 'collapse': {'field': 'seller'}, 'sort': ['seller', 'price'], 'search_after': [1, 3]}";
+    assertThat(listIds(sendSearch("/listings/_search", body))).containsExactly("6", "9");
+  }
+
+  @Test
   void continuesACollapsedAndRescoredSearchAfterAScore() {
     String body =
         """

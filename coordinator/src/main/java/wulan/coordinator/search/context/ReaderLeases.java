@@ -94,7 +94,7 @@ final class ReaderLeases {
         .callNode(
             lease.peer.getNode().getAddress(),
             new ShardsRequest(
-                List.of(lease.shard), contextId, 0, RENEWAL_TIMEOUT_NANOS, operation, 0, null),
+                List.of(lease.shard), contextId, 0, RENEWAL_TIMEOUT_NANOS, operation, 0, null, 0),
             RENEWAL_TIMEOUT_NANOS,
             Callback.createCallback(
                 _ -> {

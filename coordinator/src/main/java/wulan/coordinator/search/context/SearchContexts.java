@@ -10,10 +10,12 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.SearchResponse;
 import wulan.api.search.ShardFailure;
+import wulan.coordinator.search.SearchCoordinator;
 import wulan.coordinator.search.SearchFailures;
 import wulan.coordinator.search.SearchLoopView;
 import wulan.coordinator.search.SearchRequest;
@@ -34,6 +36,7 @@ import wulan.coordinator.search.protocol.ContextMessages.SelectContexts;
 import wulan.coordinator.search.protocol.SearchMessages.OpenContext;
 import wulan.coordinator.search.routing.SearchPeer;
 import wulan.coordinator.search.routing.SearchTargets;
+import wulan.coordinator.search.scatter.RoundOutcome;
 import wulan.coordinator.search.scatter.ScatterRound;
 import wulan.coordinator.search.shard.ReaderContexts;
 import wulan.runtime.Callback;
@@ -50,7 +53,6 @@ import wulan.runtime.memory.MemoryBudget;
 import wulan.runtime.network.Lane;
 import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
-import wulan.state.ClusterView;
 import wulan.state.index.IndexBlock;
 import wulan.state.settings.ClusterSettings;
 
@@ -76,8 +78,8 @@ public final class SearchContexts {
     final ReaderLeases leases;
     final long creationMillis;
 
-    /** The value of {@code now} in every page of a scroll. */
-    long scrollNowMillis;
+    /** The value of {@code now} in every search of the context. */
+    long nowMillis;
 
     long keepAliveNanos;
     Cancellable expiryTimer = () -> {};
@@ -94,6 +96,7 @@ public final class SearchContexts {
       this.id = id;
       this.targets = targets;
       this.creationMillis = creationMillis;
+      this.nowMillis = creationMillis;
     }
 
     ContextInfo toInfo() {
@@ -104,7 +107,7 @@ public final class SearchContexts {
   private final NodeId localNodeId;
   private final Lane lane;
   private final SearchServices services;
-  private final ClusterView view;
+  private final SearchLoopView clusterView;
   private final Map<ContextId, Context> contexts = new LinkedHashMap<>();
   private int openingCount;
 
@@ -112,7 +115,7 @@ public final class SearchContexts {
     this.localNodeId = localNodeId;
     this.lane = services.lane();
     this.services = services;
-    this.view = clusterView.view();
+    this.clusterView = clusterView;
     lane.rpc()
         .registerAbortableHandler(
             ContinueScroll.class,
@@ -163,21 +166,22 @@ public final class SearchContexts {
         callback.onResult(context -> callback.onSuccess(context.toInfo())));
   }
 
-  /** Returns {@code targets} with readers that are held until {@code task} ends. */
+  /** Implements {@link SearchExecution.ReaderPinner}. No client can list or close the context. */
   public void pinReaders(
-      SearchTask task, SearchScope scope, SearchTargets targets, Callback<SearchTargets> callback) {
-    openContext(
+      SearchTask task,
+      SearchScope scope,
+      SearchTargets targets,
+      long timeoutNanos,
+      Consumer<SearchExecution.PinnedReaders> listener) {
+    openReaders(
         scope,
         targets,
-        0,
-        OPEN_TIMEOUT_NANOS,
-        callback.onResult(
-            context -> {
-              contexts.remove(context.id); // No client can list or close it.
-              renewPin(context);
-              task.addEndListener(_ -> closeContext(context));
-              callback.onSuccess(context.targets);
-            }));
+        Math.min(timeoutNanos, MAX_OPEN_TIMEOUT_NANOS),
+        (context, outcome) -> {
+          renewPin(context);
+          task.addEndListener(_ -> closeContext(context));
+          listener.accept(new SearchExecution.PinnedReaders(context.targets, outcome));
+        });
   }
 
   private void renewPin(Context context) {
@@ -199,7 +203,7 @@ public final class SearchContexts {
         Callback.createCallback(
             context -> {
               context.memory = memory;
-              context.scrollNowMillis = clock.getAsLong();
+              context.nowMillis = clock.getAsLong();
               context.position = new ScrollPosition(request);
               searchPage(
                   task,
@@ -235,6 +239,29 @@ public final class SearchContexts {
       long timeoutNanos,
       Callback<Context> callback) {
     checkKeepAlive(keepAliveNanos);
+    openReaders(
+        scope,
+        targets,
+        timeoutNanos,
+        (context, outcome) -> {
+          if (outcome.failures().isEmpty()) {
+            contexts.put(context.id, context);
+            renewContext(context, keepAliveNanos);
+            callback.onSuccess(context);
+          } else {
+            closeContext(context);
+            callback.onFailure(
+                SearchFailures.createSearchFailure(outcome.failures(), targets.shards().size()));
+          }
+        });
+  }
+
+  /** {@code listener} owns the context, which lacks the failed shards of the outcome. */
+  private void openReaders(
+      SearchScope scope,
+      SearchTargets targets,
+      long timeoutNanos,
+      BiConsumer<Context, RoundOutcome> listener) {
     if (contexts.size() + openingCount >= Limit.CONTEXT_COUNT.getCount()) {
       throw ReaderContexts.createLimitFailure();
     }
@@ -271,28 +298,28 @@ public final class SearchContexts {
                   targets.withContext(id.number(), peersByOrdinal),
                   scheduler.getWallMillis(),
                   lane);
-          if (outcome.failures().isEmpty()) {
-            contexts.put(id, context);
-            renewContext(context, keepAliveNanos);
-            callback.onSuccess(context);
-          } else {
-            closeContext(context);
-            callback.onFailure(
-                SearchFailures.createSearchFailure(outcome.failures(), targets.shards().size()));
-          }
+          listener.accept(context, outcome);
         });
   }
 
-  /** Serves a call as a task that is not listed, because the calling node lists the search. */
+  /**
+   * Serves a call as a task that is not listed, because the calling node lists the search. It waits
+   * for the state lease, without which this node can have missed an acknowledged block.
+   */
   private <T> void runTask(
       BooleanSupplier isAborted, Callback<T> reply, BiConsumer<SearchTask, Callback<T>> action) {
     SearchTask task = new SearchTask();
     Callback<T> done = services.tasks().trackTask(task, null, isAborted, reply);
-    try {
-      action.accept(task, done);
-    } catch (WulanException failure) {
-      done.onFailure(failure);
-    }
+    clusterView.awaitLease(
+        SearchCoordinator.LEASE_TIMEOUT_NANOS,
+        done.onResult(
+            _ -> {
+              try {
+                action.accept(task, done);
+              } catch (WulanException failure) {
+                done.onFailure(failure);
+              }
+            }));
   }
 
   private void continueScroll(
@@ -315,7 +342,8 @@ public final class SearchContexts {
                 ScrollPosition.Page page =
                     position.findPageForFirstId(
                         arrivalPageNumber,
-                        ClusterSettings.ALLOW_FIRST_SCROLL_ID_REUSE.getValue(view.getState()));
+                        ClusterSettings.ALLOW_FIRST_SCROLL_ID_REUSE.getValue(
+                            clusterView.view().getState()));
                 if (page == null) {
                   // Either page could be wrong.
                   closeContext(getContext(request.id(), true));
@@ -393,7 +421,6 @@ public final class SearchContexts {
         task,
         context,
         page.request(),
-        context.scrollNowMillis,
         callback.onResult(
             response ->
                 callback.onSuccess(position.recordPage(context.id, page, recipient, response))));
@@ -410,18 +437,13 @@ public final class SearchContexts {
         task,
         context,
         converter.convertRequest(request.request()),
-        lane.scheduler().getWallMillis(),
         converter.convertResponses(
             reply.onResult(
                 response -> reply.onSuccess(response.withContextId(context.id.formatId())))));
   }
 
   private void searchContext(
-      SearchTask task,
-      Context context,
-      SearchRequest request,
-      long nowMillis,
-      Callback<SearchResponse> callback) {
+      SearchTask task, Context context, SearchRequest request, Callback<SearchResponse> callback) {
     SearchRequest completeRequest =
         new SearchRequest(
             request.scope(),
@@ -443,7 +465,7 @@ public final class SearchContexts {
         task,
         context.targets,
         completeRequest,
-        nowMillis,
+        context.nowMillis,
         callback.runBefore(completeSearch));
   }
 
@@ -467,7 +489,7 @@ public final class SearchContexts {
     if (context == null || (context.position != null) != scroll) {
       throw createMissingFailure(id);
     }
-    ClusterState state = view.getState();
+    ClusterState state = clusterView.view().getState();
     context.targets.indices().stream()
         .map(index -> state.getIndex(index.metadata().uuid()))
         .filter(Objects::nonNull)

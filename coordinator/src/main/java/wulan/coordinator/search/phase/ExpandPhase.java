@@ -1,12 +1,16 @@
 package wulan.coordinator.search.phase;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import wulan.api.query.Query;
 import wulan.api.search.Collapse;
+import wulan.api.search.Hit;
 import wulan.api.search.Hits;
 import wulan.api.search.HitsRequest;
+import wulan.api.search.SearchBody;
 import wulan.coordinator.search.SearchFailures;
 import wulan.runtime.Callback;
 import wulan.runtime.WulanException;
@@ -14,7 +18,8 @@ import wulan.runtime.memory.ResponseBudget;
 
 /**
  * Searches the inner hits of each collapsed hit, a few groups at a time. After a timeout, the
- * response lacks the remaining groups. Any other failure fails the search.
+ * response lacks the remaining groups. Any other failure restarts the search on other copies, or
+ * fails it.
  */
 final class ExpandPhase implements SearchPhase {
   private static final int MAX_CONCURRENT_SEARCHES = 16;
@@ -64,7 +69,8 @@ final class ExpandPhase implements SearchPhase {
     }
     int hitIndex = (int) (startedCount / requests.size());
     Map.Entry<String, HitsRequest> request = requests.get((int) (startedCount++ % requests.size()));
-    Object key = attempt.page.hits().get(hitIndex).collapseKey();
+    Hit hit = attempt.page.hits().get(hitIndex);
+    Object key = hit.collapseKey();
     Query filter =
         key != null
             ? new Query.Term(collapse.field(), key, false)
@@ -72,9 +78,7 @@ final class ExpandPhase implements SearchPhase {
                 List.of(), List.of(), List.of(), List.of(new Query.Exists(collapse.field())), null);
     SearchExecution.executeSubsearch(
         attempt,
-        attempt
-            .request
-            .body()
+        getGroupBody(hit)
             .toGroupSearch(
                 filter, request.getValue(), collapse.innerCollapses().get(request.getKey())),
         timeoutNanos,
@@ -82,6 +86,17 @@ final class ExpandPhase implements SearchPhase {
             response ->
                 runUnlessTimedOut(() -> addGroup(hitIndex, request.getKey(), response.hits())),
             failure -> runUnlessTimedOut(() -> handleFailure(failure))));
+  }
+
+  /** The group of a promoted hit also has the promoted matches, which add nothing to a score. */
+  private SearchBody getGroupBody(Hit hit) {
+    SearchBody body = attempt.request.body();
+    if (!PageComposition.isPromoted(hit)) {
+      return body;
+    }
+    Query promoted = requireNonNull(requireNonNull(body.composition()).promotion()).query();
+    return body.withQuery(
+        Query.Bool.createUnion(List.of(body.query(), new Query.Boosted(promoted, 0))));
   }
 
   private void runUnlessTimedOut(Runnable step) {
@@ -101,10 +116,11 @@ final class ExpandPhase implements SearchPhase {
   }
 
   private void handleFailure(WulanException failure) {
-    if (!SearchFailures.isTimeout(failure.getFailure())) {
+    if (SearchFailures.isTimeout(failure.getFailure())) {
+      attempt.expansionTimedOut = true;
+      attempt.completePhase();
+    } else if (!attempt.tryRestartUnpinned(failure.getFailure())) {
       throw failure;
     }
-    attempt.expansionTimedOut = true;
-    attempt.completePhase();
   }
 }

@@ -23,6 +23,8 @@ import wulan.coordinator.search.SearchPipelines;
 import wulan.coordinator.search.routing.SearchTargets;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
+import wulan.runtime.codec.Feature;
+import wulan.state.ClusterState;
 import wulan.state.index.IndexSettings;
 
 /**
@@ -41,6 +43,8 @@ final class PageComposition {
 
   private static final int DEPTH_GROWTH_FACTOR = 4;
 
+  private static final String PROMOTED_KEY = "_promoted";
+
   /** {@code page} is null if there are {@code shallowResults}, whose quota was too small. */
   private record Selection(List<NodeResult> shallowResults, @Nullable ComposedPage page) {}
 
@@ -57,11 +61,13 @@ final class PageComposition {
   /** Precedes the query: resolves the search pipeline, and estimates the depth of each ranking. */
   void planRankings() {
     SearchBody body = attempt.shardRequest.body();
+    ClusterState state = attempt.services.stateConfirmer().getAppliedState();
     Composition composition =
-        SearchPipelines.resolvePipeline(
-            attempt.services.stateConfirmer().getAppliedState(),
-            attempt.targets,
-            requireNonNull(body.composition()));
+        SearchPipelines.resolvePipeline(state, attempt.targets, requireNonNull(body.composition()));
+    PageCursor cursor = composition.cursor();
+    if (cursor != null && Feature.CURSOR_ORIGINS.isEnabled(state.formatVersion())) {
+      composition = composition.withCursor(bindCursor(cursor));
+    }
     for (SearchTargets.Index index : attempt.targets.indices()) {
       maxDepth =
           Math.min(maxDepth, IndexSettings.MAX_RESULT_WINDOW.getValue(index.metadata().settings()));
@@ -74,6 +80,17 @@ final class PageComposition {
     }
     setComposition(composition.affectsPage(body) ? estimateDepths(body, composition) : null);
     attempt.completePhase();
+  }
+
+  /** Checks that {@code cursor} is from the searched indices, and searches at its time. */
+  private PageCursor bindCursor(PageCursor cursor) {
+    PageCursor bound =
+        cursor.bindToSearch(
+            attempt.targets.indices().stream().map(index -> index.metadata().uuid()).toList(),
+            attempt.shardRequest.nowMillis());
+    attempt.shardRequest =
+        attempt.shardRequest.withCursorTime(requireNonNull(bound.origin()).nowMillis());
+    return bound;
   }
 
   private Composition estimateDepths(SearchBody body, Composition composition) {
@@ -180,6 +197,12 @@ final class PageComposition {
     attempt.completePhase();
   }
 
+  /** Returns whether {@link #finishHits} has marked {@code hit} as promoted. */
+  static boolean isPromoted(Hit hit) {
+    JsonNode extras = hit.content() == null ? null : hit.content().extras();
+    return extras != null && extras.has(PROMOTED_KEY);
+  }
+
   /** A promoted hit has no {@code sort}, because its values are not those of the search's keys. */
   private static Hit finishHit(ComposedPage.Entry entry, Hit fetchedHit) {
     Hit hit = Rankings.removeTag(fetchedHit).withScore(entry.score());
@@ -193,7 +216,7 @@ final class PageComposition {
       extras.setAll(fetchedExtras);
     }
     if (entry.isPromoted()) {
-      extras.put("_promoted", true).remove("sort");
+      extras.put(PROMOTED_KEY, true).remove("sort");
       hit = hit.withSortValues(List.of());
     } else {
       extras.set("_explanation", explanation);

@@ -14,7 +14,6 @@ import wulan.api.search.Hits;
 import wulan.api.search.SearchBody;
 import wulan.coordinator.search.scatter.RoundOutcome;
 import wulan.engineapi.search.PartialResult;
-import wulan.runtime.Callback;
 import wulan.runtime.FailureKind;
 import wulan.runtime.memory.ResponseBudget;
 
@@ -167,28 +166,10 @@ final class RefinementPhase implements SearchPhase {
    */
   private void restartCounting() {
     List<Aggregation> aggregations = requireNonNull(countingRounds.restartRounds());
-    restartFailureCount = attempt.getFailureCount();
-    if (attempt.targets.contextId() != 0) {
-      refineAggregations(aggregations);
-      return;
-    }
-    attempt.execution.pinner.pinReaders(
-        attempt.task,
-        attempt.request.scope(),
-        attempt.targets.withShards(attempt.getRemainingShards()),
-        Callback.createCallback(
-            pinnedTargets ->
-                attempt.runStep(
-                    () -> {
-                      attempt.targets = pinnedTargets.withShards(attempt.targets.shards());
-                      refineAggregations(aggregations);
-                    }),
-            failure ->
-                attempt.runStep(
-                    () -> {
-                      if (!attempt.tryRestartUnpinned(failure.getFailure())) {
-                        throw failure;
-                      }
-                    })));
+    attempt.pinReaders(
+        () -> {
+          restartFailureCount = attempt.getFailureCount();
+          refineAggregations(aggregations);
+        });
   }
 }

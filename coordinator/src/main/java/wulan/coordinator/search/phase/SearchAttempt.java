@@ -1,5 +1,7 @@
 package wulan.coordinator.search.phase;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -97,6 +99,11 @@ final class SearchAttempt {
     if (composition != null) {
       requiredPhases.add(composition::planRankings);
     }
+    boolean expandsGroups = body.collapse() != null && !body.collapse().innerHits().isEmpty();
+    if (expandsGroups && body.hits().size() > 0) {
+      // The inner hits must come from the readers that have supplied their hits.
+      requiredPhases.add(() -> pinReaders(this::completePhase));
+    }
     if (request.useGlobalStatistics() && remainingShards.size() > 1) {
       requiredPhases.add(new StatisticsPhase(this));
     }
@@ -114,8 +121,8 @@ final class SearchAttempt {
       requiredPhases.add(new RefinementPhase(this));
       requiredPhases.add(new TopHitsPhase(this));
     }
-    if (body.collapse() != null && !body.collapse().innerHits().isEmpty()) {
-      requiredPhases.add(new ExpandPhase(this, body.collapse()));
+    if (expandsGroups) {
+      requiredPhases.add(new ExpandPhase(this, requireNonNull(body.collapse())));
     }
     if (!body.suggesters().isEmpty()) {
       requiredPhases.add(new SuggestPhase(this));
@@ -196,6 +203,30 @@ final class SearchAttempt {
   }
 
   /**
+   * Makes all later rounds search the same reader of each shard, and then runs {@code nextStep}.
+   */
+  void pinReaders(Runnable nextStep) {
+    if (targets.contextId() != 0) {
+      nextStep.run();
+      return;
+    }
+    List<SearchTargets.Shard> shards = remainingShards;
+    execution.pinner.pinReaders(
+        task,
+        request.scope(),
+        targets.withShards(shards),
+        computeRoundDeadlineNanos() - getNanos(),
+        pinned ->
+            runStep(
+                () -> {
+                  if (acceptOutcome(shards, pinned.outcome())) {
+                    targets = pinned.targets().withShards(targets.shards());
+                    nextStep.run();
+                  }
+                }));
+  }
+
+  /**
    * Records the failures of a round on {@code shards}, and throws if they fail the search. Returns
    * false if they have restarted the search, which ends this attempt.
    */
@@ -203,8 +234,7 @@ final class SearchAttempt {
     if (outcome.failures().isEmpty()) {
       return true;
     }
-    boolean hasPinnedReaders = targets.contextId() != execution.targets.contextId();
-    if (hasPinnedReaders && tryRestartUnpinned(outcome.failures().getFirst().reason())) {
+    if (tryRestartUnpinned(outcome.failures().getFirst().reason())) {
       return false;
     }
     failures.addAll(outcome.failures());
@@ -219,11 +249,11 @@ final class SearchAttempt {
     return true;
   }
 
-  /**
-   * Replaces this attempt by one without pinned readers, if other copies can avoid {@code reason}.
-   */
+  /** Replaces this attempt if it has pinned readers, and other copies can avoid {@code reason}. */
   boolean tryRestartUnpinned(Failure reason) {
-    if (execution.retryPolicy.handlePinnedReaderFailure(reason) != RetryPolicy.Action.RESTART) {
+    boolean hasPinnedReaders = targets.contextId() != execution.targets.contextId();
+    if (!hasPinnedReaders
+        || execution.retryPolicy.handlePinnedReaderFailure(reason) != RetryPolicy.Action.RESTART) {
       return false;
     }
     endAttempt();

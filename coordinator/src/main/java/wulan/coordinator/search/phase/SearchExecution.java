@@ -1,5 +1,6 @@
 package wulan.coordinator.search.phase;
 
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.SearchBody;
 import wulan.api.search.SearchResponse;
@@ -10,6 +11,7 @@ import wulan.coordinator.search.SearchServices;
 import wulan.coordinator.search.SearchTask;
 import wulan.coordinator.search.routing.SearchTargets;
 import wulan.coordinator.search.scatter.RetryPolicy;
+import wulan.coordinator.search.scatter.RoundOutcome;
 import wulan.engineapi.search.ShardSearchRequest;
 import wulan.runtime.Callback;
 import wulan.runtime.WulanException;
@@ -21,16 +23,20 @@ import wulan.runtime.task.Scheduler;
  */
 public final class SearchExecution {
   /**
-   * Holds the readers of {@code targets} until {@code task} ends, and returns targets that use
-   * them.
+   * {@code targets} use the readers that {@code outcome} has opened, and lack its failed shards'
+   * peers.
    */
+  public record PinnedReaders(SearchTargets targets, RoundOutcome outcome) {}
+
+  /** Holds the readers of {@code targets} until {@code task} ends. */
   @FunctionalInterface
   public interface ReaderPinner {
     void pinReaders(
         SearchTask task,
         SearchScope scope,
         SearchTargets targets,
-        Callback<SearchTargets> callback);
+        long timeoutNanos,
+        Consumer<PinnedReaders> listener);
   }
 
   final SearchServices services;

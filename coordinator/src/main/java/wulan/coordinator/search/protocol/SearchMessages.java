@@ -34,6 +34,8 @@ public final class SearchMessages {
    * @param minStateVersion if positive, the search is compiled with the mappings of a cluster state
    *     that has at least this version
    * @param inSyncProof null unless the receiving node is marked offline
+   * @param bootId the process that the request is for, or 0 for any. A delayed request must not
+   *     open a context in a later process, whose readers have other documents
    */
   @TypeId(711)
   public record ShardsRequest(
@@ -43,7 +45,8 @@ public final class SearchMessages {
       long timeoutNanos,
       ShardsOperation operation,
       @Since(value = 3, droppable = true) long minStateVersion,
-      @Since(3) @Nullable InSyncProof inSyncProof)
+      @Since(3) @Nullable InSyncProof inSyncProof,
+      @Since(value = 5, droppable = true) long bootId)
       implements Request<ShardsResponse> {}
 
   /**
@@ -86,7 +89,7 @@ public final class SearchMessages {
    * @param serviceNanos the time spent waiting for readable copies and searching, but not in the
    *     queue
    * @param copiesFiles whether the node is the source or the target of a recovery
-   * @param stateVersion the version of the node's cluster state when the search began, or 0
+   * @param stateVersion the version of the cluster state whose mappings the search has used, or 0
    * @param queueNanos the longest time that one of its tasks has waited for a thread
    */
   @TypeId(712)

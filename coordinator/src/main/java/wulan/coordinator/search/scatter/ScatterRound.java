@@ -17,6 +17,7 @@ import wulan.coordinator.search.SearchFailures;
 import wulan.coordinator.search.SearchServices;
 import wulan.coordinator.search.SearchTask;
 import wulan.coordinator.search.protocol.SearchMessages.IndexShards;
+import wulan.coordinator.search.protocol.SearchMessages.OpenContext;
 import wulan.coordinator.search.protocol.SearchMessages.ShardsOperation;
 import wulan.coordinator.search.protocol.SearchMessages.ShardsRequest;
 import wulan.coordinator.search.protocol.SearchMessages.ShardsResponse;
@@ -273,6 +274,8 @@ public final class ScatterRound {
         tracker.startAttempt(
             peer, shards, plan.operationFactory().createOperation(shards.size()), nowNanos);
     List<IndexShards> indices = groupByIndex(shards);
+    boolean usesContext =
+        plan.targets().contextId() != 0 || attempt.operation instanceof OpenContext;
     ShardsRequest request =
         new ShardsRequest(
             indices,
@@ -281,7 +284,8 @@ public final class ScatterRound {
             timeoutNanos,
             attempt.operation,
             tracker.getMinStateVersion(),
-            chooser.createProof(peer, indices));
+            chooser.createProof(peer, indices),
+            usesContext ? peer.getNode().identity().bootId() : 0);
     attempt.call =
         peer.callPeer(
             services.lane(),

@@ -5,7 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import wulan.coordinator.search.SearchFailures;
 import wulan.coordinator.search.protocol.SearchMessages;
 import wulan.coordinator.search.protocol.SearchMessages.IndexShards;
@@ -57,7 +57,7 @@ final class ShardAcquisition {
   private final Services services;
   private final ShardsRequest request;
   private final Map<Integer, Failure> failures;
-  private final Consumer<List<Shard>> listener;
+  private final ObjLongConsumer<List<Shard>> listener;
   private final List<Shard> shards;
 
   /** The shards that need the data loop. */
@@ -67,13 +67,14 @@ final class ShardAcquisition {
 
   /**
    * Each shard ends in {@code failures}, by its ordinal, or in the list that {@code listener}
-   * receives on the calling thread or on the data loop.
+   * receives on the calling thread or on the data loop, with the version of the state that has
+   * supplied their mappings.
    */
   ShardAcquisition(
       Services services,
       ShardsRequest request,
       Map<Integer, Failure> failures,
-      Consumer<List<Shard>> listener) {
+      ObjLongConsumer<List<Shard>> listener) {
     this.services = services;
     this.request = request;
     this.failures = failures;
@@ -86,7 +87,6 @@ final class ShardAcquisition {
     if (leased
         && request.indices().size() == 1
         && tryAcquireAligned(request.indices().getFirst())) {
-      listener.accept(shards);
       return;
     }
     for (IndexShards index : request.indices()) {
@@ -108,7 +108,10 @@ final class ShardAcquisition {
     }
   }
 
-  /** Acquires all shards of {@code index} with one call of the searcher, or none of them. */
+  /**
+   * Acquires all shards of {@code index} with one call of the searcher and passes them to the
+   * listener, or acquires none.
+   */
   private boolean tryAcquireAligned(IndexShards index) {
     int[] numbers = index.shardNumbers();
     ShardId[] ids = new ShardId[numbers.length];
@@ -126,7 +129,8 @@ final class ShardAcquisition {
       return false;
     }
     // A state that is read after the last reader has every field of the readers' documents.
-    IndexState indexState = services.clusterView().getState().getIndex(index.index());
+    ClusterState state = services.clusterView().getState();
+    IndexState indexState = state.getIndex(index.index());
     for (int i = 0; i < numbers.length; i++) {
       if (indexState == null || services.copies().findReadableStore(ids[i]) != stores[i]) {
         readers.forEach(NodeSearcher.ShardReader::releaseReference);
@@ -135,6 +139,7 @@ final class ShardAcquisition {
       }
       addShard(index, ids[i], indexState, readers.get(i));
     }
+    listener.accept(shards, state.version());
     return true;
   }
 
@@ -255,8 +260,9 @@ final class ShardAcquisition {
       shards.sort(Comparator.comparingInt(Shard::ordinal));
       services.searcher().alignReaders(shards);
       // A state that is read after the last reader has every field of the readers' documents.
-      applyMetadata(shards, services.clusterView().getState());
-      listener.accept(shards);
+      ClusterState state = services.clusterView().getState();
+      applyMetadata(shards, state);
+      listener.accept(shards, state.version());
     }
   }
 

@@ -308,6 +308,9 @@ public final class ShardSearchService {
       if (request.inSyncProof() != null) {
         checkBootId(request.inSyncProof().bootId());
       }
+      if (request.contextId() == 0 && request.bootId() != 0) {
+        checkBootId(request.bootId());
+      }
       if (request.minStateVersion() == 0) {
         acquireShards();
         return;
@@ -330,13 +333,12 @@ public final class ShardSearchService {
 
     private void acquireShards() {
       ClusterState state = clusterView.view().getState();
-      stateVersion = state.version();
       if (request.contextId() != 0) {
         List<Shard> keptShards = acquireKeptShards();
         if (request.minStateVersion() > 0) {
           ShardAcquisition.applyMetadata(keptShards, state);
         }
-        runOperation(keptShards);
+        runOperation(keptShards, state.version());
       } else {
         new ShardAcquisition(acquisitionServices, request, failures, this::runOperation)
             .acquireShards();
@@ -344,11 +346,12 @@ public final class ShardSearchService {
     }
 
     private List<Shard> acquireKeptShards() {
+      boolean isSameProcess = request.bootId() == 0 || request.bootId() == identity.bootId();
       List<Shard> keptShards = new ArrayList<>();
       for (IndexShards index : request.indices()) {
         for (int number : index.shardNumbers()) {
           int ordinal = index.firstOrdinal() + number;
-          Shard shard = contexts.acquireShard(request.contextId(), ordinal);
+          Shard shard = isSameProcess ? contexts.acquireShard(request.contextId(), ordinal) : null;
           if (shard == null) {
             failures.put(
                 ordinal, SearchFailures.createContextMissing(Long.toString(request.contextId())));
@@ -362,7 +365,8 @@ public final class ShardSearchService {
     }
 
     /** Runs on the search loop or on the data loop. */
-    private void runOperation(List<Shard> acquiredShards) {
+    private void runOperation(List<Shard> acquiredShards, long appliedVersion) {
+      stateVersion = appliedVersion;
       shards = acquiredShards;
       readWaitNanos = scheduler.getNanos() - startNanos;
       if (shards.isEmpty()) {
