@@ -24,7 +24,7 @@ public final class RestartRules {
   /**
    * Finds a shard that lacks a copy, and will get it without an operator, for which {@code node} is
    * responsible. That includes the copies that it lost by starting on an empty disk, which can be
-   * rebuilt on any node.
+   * rebuilt on any node. A slow node receives no copy, but does again once its mark is cleared.
    */
   static @Nullable String findMissingCopy(ClusterState state, NodeInfo node) {
     String shard =
@@ -34,9 +34,10 @@ public final class RestartRules {
                 routing.copies().stream()
                         .anyMatch(copy -> !copy.isActive(state) && isOwnedBy(state, copy, node))
                     && routing.listActiveCopies(state).size() <= index.metadata().replicaCount()
-                    && routing.copies().stream()
-                        .filter(copy -> !hasOtherOwnCopy(routing, copy, node))
-                        .anyMatch(copy -> isCatchingUp(state, routing, copy)));
+                    && ((node.slow() && routing.findActivePrimary(state) != null)
+                        || routing.copies().stream()
+                            .filter(copy -> !hasOtherOwnCopy(routing, copy, node))
+                            .anyMatch(copy -> isCatchingUp(state, routing, copy))));
     return shard == null ? null : "a copy of " + shard + " is catching up";
   }
 

@@ -113,6 +113,22 @@ class RestartRulesTest {
     assertThat(RestartRules.findMissingCopy(state, state.getNode(new NodeId(2)))).isNotNull();
   }
 
+  /** The mark has cancelled the rebuild of the copy that the node lost with its earlier disk. */
+  @Test
+  void slowNodeOnAnEmptyDiskIsNotReadyWhileItsCopyIsMissing() {
+    StateBuilder builder = new StateBuilder(createStateWithSlowReplica(false, false));
+    NodeInfo lostNode = createNode(2, false).withStatus(false, 1);
+    NodeAddress address = lostNode.getAddress();
+    NodeIdentity identity = new NodeIdentity(new NodeId(3), 1, address);
+    NodeInfo node =
+        new NodeInfo(identity, lostNode.name(), address, "", false, true, true, false)
+            .withSlow(true);
+    builder.applyChange(new StateChange.PutNode(lostNode));
+    builder.applyChange(new StateChange.PutNode(node));
+
+    assertThat(RestartRules.findMissingCopy(builder.getState(), node)).isNotNull();
+  }
+
   /** Returns one shard with its primary on node 1, and its replica on the slow node 2. */
   private static ClusterState createStateWithSlowReplica(boolean inSync, boolean primaryStops) {
     StateBuilder builder = new StateBuilder(ClusterState.EMPTY);
