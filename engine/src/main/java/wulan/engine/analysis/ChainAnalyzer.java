@@ -95,12 +95,17 @@ final class ChainAnalyzer extends Analyzer {
   }
 
   boolean hasSynonyms() {
-    return findLastFilter(SynonymRules.TYPES) >= 0;
+    return tokenFilters.stream().anyMatch(ChainAnalyzer::addsSynonyms);
+  }
+
+  static boolean addsSynonyms(Stage<TokenStream> stage) {
+    return SynonymRules.TYPES.contains(stage.type())
+        || stage.type().equals(Multiplexer.SYNONYM_STAGE_TYPE);
   }
 
   ChainAnalyzer removeSynonyms() {
     return getSubchain(
-        tokenFilters.stream().filter(stage -> !SynonymRules.TYPES.contains(stage.type())).toList());
+        tokenFilters.stream().filter(stage -> !addsSynonyms(stage)).toList());
   }
 
   /** Returns this analyzer with only its first {@code filterCount} token filters. */

@@ -390,7 +390,10 @@ public final class IndexAnalyzers {
         reference,
         (type, options) -> {
           String name = getComponentName(reference);
-          String stageType = TokenFilters.getStageType(type, options);
+          String stageType =
+              hasSynonymBranch(reference)
+                  ? Multiplexer.SYNONYM_STAGE_TYPE
+                  : TokenFilters.getStageType(type, options);
           UnaryOperator<TokenStream> filter =
               type.equals(Multiplexer.TYPE)
                   ? createMultiplexer(reference, options, precedingChain)
@@ -401,6 +404,13 @@ public final class IndexAnalyzers {
               FilterGuard.guardFilter(name, stageType, filter),
               TokenFilters.NORMALIZING_TYPES.contains(type) || type.equals("icu_transform"));
         });
+  }
+
+  private boolean hasSynonymBranch(JsonNode reference) {
+    return settings.includeBranches(List.of(reference)).stream()
+        .skip(1)
+        .map(filter -> settings.resolveDefinition("filter", filter).path("type").asText())
+        .anyMatch(SynonymRules.TYPES::contains);
   }
 
   private UnaryOperator<TokenStream> createMultiplexer(

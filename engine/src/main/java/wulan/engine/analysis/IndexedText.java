@@ -106,7 +106,8 @@ public final class IndexedText {
 
   private boolean containsAnyPath(List<Path> paths, boolean adjacent) {
     for (Path path : paths) {
-      if (adjacent && path.terms().size() > 1
+      boolean isPhrase = adjacent && path.terms().size() > 1;
+      if (isPhrase
           ? containsPhrase(List.of(List.of(path)))
           : path.terms().stream()
               .allMatch(term -> term == null || positionsByTerm.containsKey(term))) {
@@ -198,7 +199,7 @@ public final class IndexedText {
     ChainAnalyzer chain = ShingleAnalyzer.findChain(analyzer);
     Set<Integer> offsets = new HashSet<>();
     for (int index = 0; chain != null && index < chain.getTokenFilters().size(); index++) {
-      if (SynonymRules.TYPES.contains(chain.getTokenFilters().get(index).type())) {
+      if (ChainAnalyzer.addsSynonyms(chain.getTokenFilters().get(index))) {
         Set<BytesRef> outputTerms =
             listTokens(chain.truncateFilters(index + 1)).stream()
                 .map(token -> requireNonNull(token.term()))

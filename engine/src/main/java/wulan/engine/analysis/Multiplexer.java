@@ -18,6 +18,9 @@ import wulan.state.settings.Settings;
 final class Multiplexer extends TokenFilter {
   static final String TYPE = "multiplexer";
 
+  /** The type of the stage if a branch has a synonym filter. */
+  static final String SYNONYM_STAGE_TYPE = "synonym_multiplexer";
+
   private final PositionIncrementAttribute increment =
       addAttribute(PositionIncrementAttribute.class);
   private final int branchCount;

@@ -25,7 +25,7 @@ final class SynonymRules {
 
   /** These filters keep each token and add others at its position, which no rule could express. */
   private static final Set<String> STACKING_TYPES =
-      Set.of(Multiplexer.TYPE, "dictionary_decompounder");
+      Set.of(Multiplexer.TYPE, Multiplexer.SYNONYM_STAGE_TYPE, "dictionary_decompounder");
 
   /** A line such as {@code s(100000001,1,'woods',n,1,0).}, with its synset ID and its term. */
   private static final Pattern WORDNET_ENTRY = Pattern.compile("s\\((\\d++),[^']*+'(.+)'[^']*+");

@@ -141,8 +141,8 @@ final class SegmentFields extends DocumentFields {
           MetaFieldQueries.isMetaField(name)
               ? "[doc['" + name + "']] is not supported"
               : "No field found for [" + name + "] in mapping");
-    } else if (field.getMapping().findConstant() instanceof String constant) {
-      return FieldValues.createConstant(constant);
+    } else if (field.getMapping().findConstant() != null) {
+      return FieldValues.createConstant(requireNonNull(field.getMapping().findConstant()));
     } else if (field.getHandler() instanceof VectorHandler handler) {
       return vectorsByName.computeIfAbsent(
           name, _ -> new VectorFieldValues(this, field.getPath(), handler.getFormat()));

@@ -1,5 +1,6 @@
 package wulan.engine.query;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -49,6 +50,8 @@ class OwnTextTest {
            'graph': {'type': 'synonym_graph', 'lenient': true, 'synonyms': [%1$s]},
            'flat': {'type': 'synonym', 'lenient': true, 'synonyms': [%1$s]},
            'second': {'type': 'synonym_graph', 'lenient': true, 'synonyms': ['phone, telephone', 'red, dark pink']},
+           'forked': {'type': 'multiplexer', 'filters': ['graph']},
+           'wide': {'type': 'synonym_graph', 'synonyms': ['cell phone, mobile hand set']},
            'mapped': {'type': 'synonym_graph', 'synonyms': ['tv => television', 'in => in, inch']}},
          'analyzer': {'indexing': {'tokenizer': 'whitespace', 'filter': [%2$s]},
                       'searching': {'tokenizer': 'whitespace', 'filter': [%3$s]}}}},
@@ -186,6 +189,9 @@ class OwnTextTest {
       shingle                   | graph shingle               | and    | big sofa bed                 | bed and big sofa             | big bed
       graph                     | graph                       | phrase | usb c charger                | new usb c charger            | usb c wall charger
       prefixes long             | graph prefixes long         | and    | wooden chair                 | wooden chair                 | steel chair
+      lowercase                 | forked                      | and    | big hp case                  | big hp case                  | big case
+      lowercase                 | forked                      | phrase | big hp case                  | big hp case                  | big case
+      graph flatten_graph       | lowercase                   | phrase | big lamp shade               | big lamp shade               | big shade
       lowercase                 | mapped                      | and    | big tv                       | big television               | big tv
       porter_stem               | graph                       | and    | sofa covers                  |                              | sofa covers
       """)
@@ -206,6 +212,18 @@ class OwnTextTest {
       String query = QUERIES.get(queryType.equals("phrase") ? 0 : 4).formatted(text);
 
       assertThat(listIds(runSearch(indices, query))).isEqualTo(expectedTitles);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The indexed positions inside a synonym depend on words outside of the query's text.",
+      withExceptions = AssertionError.class)
+  void findsAPhraseThatStartsInsideAnIndexedSynonym() throws IOException {
+    List<String> filters = List.of("wide", "flatten_graph");
+    ObjectNode definition = createDefinition(filters, filters, "text");
+    try (LocalIndices indices = createIndices("index", definition, List.of("cell phone case"))) {
+      assertThat(listIds(runSearch(indices, QUERIES.get(0).formatted("phone case")))).hasSize(1);
     }
   }
 

@@ -123,8 +123,9 @@ public final class ValueReader implements TermsSelection.KeyOrder {
     Object missing = isMetaField ? context.compiler.getIndexName() : source.missing();
     if (field != null
         && context.compiler.getSchema().hasNestedFields()
-        && field.getMapping().findConstant() instanceof String constant) {
-      missing = constant; // Nested documents have the value without indexing it.
+        && field.getMapping().findConstant() != null) {
+      // Nested documents have the value without indexing it.
+      missing = field.getMapping().findConstant();
     }
     Kind kind =
         script != null
