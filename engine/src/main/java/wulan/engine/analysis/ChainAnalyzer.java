@@ -41,6 +41,8 @@ final class ChainAnalyzer extends Analyzer {
   private final Supplier<Tokenizer> tokenizerFactory;
   private final List<Stage<TokenStream>> tokenFilters;
   private final boolean replacesFinalSurrogate;
+  private final boolean hasSynonyms;
+  private final boolean revealsSynonyms;
   private final Map<Boolean, Analyzer> markingAnalyzers = new ConcurrentHashMap<>();
   private final Map<List<Stage<TokenStream>>, ChainAnalyzer> subchains = new ConcurrentHashMap<>();
 
@@ -56,6 +58,16 @@ final class ChainAnalyzer extends Analyzer {
     this.tokenizerName = tokenizerName;
     this.tokenizerFactory = tokenizerFactory;
     this.tokenFilters = List.copyOf(tokenFilters);
+    hasSynonyms = tokenFilters.stream().anyMatch(ChainAnalyzer::addsSynonyms);
+    revealsSynonyms =
+        tokenFilters.stream()
+            .dropWhile(stage -> !addsSynonyms(stage))
+            .map(Stage::type)
+            .allMatch(
+                type ->
+                    SynonymRules.TYPES.contains(type)
+                        || REMOVING_TYPES.contains(type)
+                        || WordTermSource.mapsEachToken(type));
   }
 
   List<Stage<Reader>> getCharFilters() {
@@ -95,7 +107,12 @@ final class ChainAnalyzer extends Analyzer {
   }
 
   boolean hasSynonyms() {
-    return tokenFilters.stream().anyMatch(ChainAnalyzer::addsSynonyms);
+    return hasSynonyms;
+  }
+
+  /** Returns whether each added synonym reaches the output, as a token of its type or a placeholder. */
+  boolean revealsSynonyms() {
+    return revealsSynonyms;
   }
 
   static boolean addsSynonyms(Stage<TokenStream> stage) {

@@ -55,8 +55,8 @@ record IcuNormalization(Normalizer2 normalizer) {
   Reader createCharFilter(Reader source) {
     return new BaseCharFilter(source) {
       private final StringBuilder pendingInput = new StringBuilder();
-      private final char[] inputBuffer = new char[MAX_PIECE_LENGTH];
-      private String output = "";
+      private final char[] pieceBuffer = new char[MAX_PIECE_LENGTH];
+      private final StringBuilder output = new StringBuilder();
       private int outputIndex;
       private int inputOffset;
       private int outputOffset;
@@ -66,8 +66,8 @@ record IcuNormalization(Normalizer2 normalizer) {
         while (outputIndex == output.length()) {
           // The end of a piece depends on the code point that follows it.
           for (int count = 0; count >= 0 && pendingInput.length() < MAX_PIECE_LENGTH + 2; ) {
-            count = input.read(inputBuffer);
-            pendingInput.append(inputBuffer, 0, Math.max(0, count));
+            count = input.read(pieceBuffer);
+            pendingInput.append(pieceBuffer, 0, Math.max(0, count));
           }
           if (pendingInput.isEmpty()) {
             return -1;
@@ -84,7 +84,10 @@ record IcuNormalization(Normalizer2 normalizer) {
 
       private void normalizePiece(String piece) throws IOException {
         try (var filter = new ICUNormalizer2CharFilter(new StringReader(piece), normalizer)) {
-          output = filter.readAllAsString();
+          output.setLength(0);
+          for (int count = 0; count >= 0; count = filter.read(pieceBuffer)) {
+            output.append(pieceBuffer, 0, count);
+          }
           for (int index = 0; index <= output.length(); index++) {
             int shift = inputOffset + filter.correctOffset(index) - (outputOffset + index);
             if (shift != getLastCumulativeDiff()) {

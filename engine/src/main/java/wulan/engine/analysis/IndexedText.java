@@ -67,10 +67,10 @@ public final class IndexedText {
       Analyzer indexAnalyzer,
       String field,
       String text) {
-    if (!query.hasUnequalAlternatives()
-        && !query.hasPlaceholders()
-        && !hasSynonyms(searchAnalyzer)
-        && !hasSynonyms(indexAnalyzer)) {
+    boolean mayHideSynonyms =
+        hasSynonyms(searchAnalyzer)
+            && !(searchAnalyzer instanceof ChainAnalyzer chain && chain.revealsSynonyms());
+    if (query.isPlain() && !mayHideSynonyms && !hasSynonyms(indexAnalyzer)) {
       return null;
     }
     try {

@@ -136,8 +136,9 @@ public final class TokenGraph {
             .anyMatch(tokens -> tokens.stream().allMatch(Token::isSynonym));
   }
 
-  boolean hasPlaceholders() {
-    return hasPlaceholders;
+  /** Returns whether the tokens have no synonym, no placeholder and no unequal alternatives. */
+  boolean isPlain() {
+    return !hasSynonyms && !hasPlaceholders && !hasUnequalAlternatives;
   }
 
   /** Returns whether the last token ends the text; if not, the user has finished typing it. */
