@@ -28,7 +28,15 @@ the decompounder (L15), a locale tag (V103) or a date format (V104).
 ## Figures
 
 The estimate for `beider_morse` comes from 200 random words of each shape, on a busy machine: 54 µs for 3 letters, 105 µs for 7, 437 µs for 20, 2.8 ms for 64, and 11.6 ms for
-50 letters after four prefixes. The cost of the guard itself was not measured.
+50 letters after four prefixes.
+
+Lucene's token stream for a text of 100 words took this much CPU time, in three alternating runs on a busy machine. A write runs it only for words that `WordCache` lacks, except with ICU.
+
+| analyzer | 0.4.0 | now |
+|---|---|---|
+| lower case, folding, stop words and stems, without a guard | 15 to 25 µs | 21 to 28 µs |
+| `edge_ngram`, with a guard | 38 to 48 µs | 46 to 63 µs |
+| `icu_analyzer` | 27 to 44 µs | 48 to 57 µs |
 
 ## What remains
 

@@ -25,9 +25,19 @@ Two misses are what the mapping asks for, and stay: analyzers whose terms differ
 
 `OwnTextTest` found no miss in 1,500 random chains of up to five filters, with up to 12 texts and 9 kinds of query each. It runs 120 chains by default, and fails on 0.4.0.
 
-The cost is one more analysis of the query's text on a field with synonyms or a token graph. It was not measured.
+The cost is one more analysis of a text in which a synonym has matched or a stop word was removed. Compiling a `match` of three words took this much CPU time,
+in three alternating runs on a busy machine:
+
+| text | 0.4.0 | comparing every text | now |
+|---|---|---|---|
+| no synonym matches | 3.1 to 3.5 µs | 6.2 to 7.5 µs | 4.0 to 4.3 µs |
+| two synonyms match | 10 to 14 µs | 17 to 19 µs | 16 to 20 µs |
+
+A second property uses the search analyzer without its synonyms as the reference. Over 1,200 chains, it found the text inside every longer document that the reference found.
+Its only extra hits came from the type `synonym`, which puts the further words of a synonym beside the text's next words, as in OpenSearch.
 
 ## What it does not cover
 
 The comparison knows the text, but not the words around it in a document. With a synonym of several words in the *index* analyzer, the positions inside that synonym depend on
-its other alternatives, so a phrase that begins or ends in its middle can miss. In a chain that garbles the graph, the synonyms themselves can be missed, as in OpenSearch.
+its other alternatives, so a phrase that begins or ends in its middle can miss (`OwnTextTest.findsAPhraseThatStartsInsideAnIndexedSynonym`). Refusing such chains would refuse
+`synonym_graph` with `flatten_graph`, the usual way to index synonyms, and a slop would add wrong hits. In a chain that garbles the graph, the synonyms themselves can be missed, as in OpenSearch.

@@ -110,7 +110,9 @@ final class ChainAnalyzer extends Analyzer {
     return hasSynonyms;
   }
 
-  /** Returns whether each added synonym reaches the output, as a token of its type or a placeholder. */
+  /**
+   * Returns whether each added synonym reaches the output, as a token of its type or a placeholder.
+   */
   boolean revealsSynonyms() {
     return revealsSynonyms;
   }
@@ -121,8 +123,7 @@ final class ChainAnalyzer extends Analyzer {
   }
 
   ChainAnalyzer removeSynonyms() {
-    return getSubchain(
-        tokenFilters.stream().filter(stage -> !addsSynonyms(stage)).toList());
+    return getSubchain(tokenFilters.stream().filter(stage -> !addsSynonyms(stage)).toList());
   }
 
   /** Returns this analyzer with only its first {@code filterCount} token filters. */

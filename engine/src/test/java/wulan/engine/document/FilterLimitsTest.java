@@ -143,6 +143,20 @@ class FilterLimitsTest {
     assertRefusal(() -> validateWrite(index, null, "{'title':'sepeda'}"), "limit of steps");
   }
 
+  /** A text that is known to be indexable is analyzed outside of any scope. */
+  @Test
+  void indexesAStoredTextWhoseFiltersExceedTheStepsOfARequest() {
+    IndexMetadata index =
+        createIndex(
+            MAPPING,
+            "{'analysis.analyzer.a.tokenizer':'standard','analysis.filter.c.type':'length','analysis.filter.c.min':9,"
+                + "'analysis.analyzer.a.filter':'%sc'}".formatted("ngram,".repeat(60)));
+    String source = "{'title':'" + "sepeda ".repeat(2000) + "'}";
+
+    assertRefusal(() -> validateWrite(index, null, source), "limit of steps");
+    assertThat(listIndexedTerms(index, source)).isEmpty();
+  }
+
   @Test
   void limitsTheWordsOfBeiderMorse() {
     IndexMetadata index = createFilterIndex("whitespace", "phonetic", "encoder':'beider_morse");

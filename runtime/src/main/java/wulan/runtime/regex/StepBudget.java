@@ -140,10 +140,11 @@ public final class StepBudget {
 
   /**
    * Charges work of a token filter on {@code textLength} further characters, and returns whether it
-   * is within the budget. A committed text has no such limit, because earlier releases had none.
+   * is within the budget. Only the shared scope of a request has this limit, so that no replay
+   * fails.
    */
   public boolean tryChargeFilter(long stepCount, int textLength) {
-    if (sharedBudget == null ? origin != Origin.REQUEST : sharedBudget.origin != Origin.REQUEST) {
+    if (sharedBudget == null || sharedBudget.origin != Origin.REQUEST) {
       return true;
     }
     boolean isWithinBudget = stepCount <= addText(textLength, 0);
