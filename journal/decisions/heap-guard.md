@@ -29,7 +29,7 @@ With the guard alone, and nothing more counted, the triggers of L4, L5, L7 and L
 A rule for retries alone does nothing: a silent node is hedged after 50 ms, so a fatal search reaches every copy before the first node exits. A coordinator also cannot tell an exit for lack of
 heap from `kill -9`, and a limit of two disconnects would fail searches when a zone fails.
 
-So the monitor thread reports what a task has allocated to the call's sender, after each further megabyte. That needs no cooperation of the task, and works inside a library call. A call with a
+So the monitor thread reports what a task has allocated to the call's sender, after each further 128 KB. That needs no cooperation of the task, and works inside a library call. A call with a
 recent report is not hedged. If the task and the old generation have both grown by an eighth of the heap, and that is over half full, the report says that the call endangers the node. The loss
 of such a call is a 500, which neither the coordinator nor a client retries. Every other loss is retried as before.
 

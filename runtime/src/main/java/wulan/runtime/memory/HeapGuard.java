@@ -62,7 +62,7 @@ public final class HeapGuard {
   private static final int DANGER_DIVISOR = 8;
 
   /** A task's listener is called again after it has allocated this much more. */
-  private static final long REPORTED_BYTES = 1 << 20;
+  private static final long REPORTED_BYTES = 128 << 10;
 
   private static final long MAX_WAIT_NANOS = Nanos.ofSeconds(10);
 

@@ -69,6 +69,8 @@ public final class HeapMonitor implements HeapGuard.Heap {
    */
   @Override
   public void collectGarbage() {
+    // The first call is slow, and would let the heap change between its check and its compaction.
+    var _ = ManagementFactory.getPlatformMBeanServer();
     System.gc();
   }
 
