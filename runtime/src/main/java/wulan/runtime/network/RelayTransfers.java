@@ -63,7 +63,8 @@ final class RelayTransfers {
     final Deque<EncodedMessage> messages = new ArrayDeque<>();
 
     /** What runs when a message leaves the queue. */
-    final Map<EncodedMessage, List<Runnable>> listenersByMessage = new IdentityHashMap<>(0);
+    final IdentityHashMap<EncodedMessage, List<Runnable>> listenersByMessage =
+        new IdentityHashMap<>(0);
 
     long queuedBytes;
     long transferId;
