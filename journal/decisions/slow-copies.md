@@ -13,7 +13,8 @@ With two disks, a write either waits for the slow copy or is on one disk, so no 
 A bounded model of the chosen rule passed with 414,556 states. The simulator then showed what the model left out:
 
 - **The rebuild started 15 s after the mark, or after the index's own delay.** With the copy in sync, that is time in which writes wait: six scenario tests that expect recovery within 30 s failed.
-  An active copy on a slow node is now rebuilt after 5 s, whatever the index sets, and those tests pass with their limits unchanged.
+  An active copy on a slow node is now rebuilt after 5 s, and those tests pass with their limits unchanged.
+  I first ignored a delay that the index sets. But such an index has said that its rebuilds are costly, so its delay counts, up to 60 s.
   The 5 s let a briefly isolated node lose its copies first, so that it catches up instead of being rebuilt.
 - **Slow nodes got early offline marks,** because they now have active copies. A pause of 0.6 s would have undone the rule, so they are exempt.
   Their primaries ping them continuously instead, and remove a copy that is silent and whose node has not answered for 0.8 s, unless it answered late within the last 5 s.

@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import wulan.replication.group.StreamMessage;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
@@ -71,13 +73,20 @@ class SlowCopyScenarioTest {
     assertThat(load.getInSyncRemovalCount()).isZero();
   }
 
-  @Test
-  void slowCopyIsReplacedWithoutTheDelayOfItsIndexAndBeforeItsRemoval() {
-    startLoad(1, Settings.EMPTY.withSetting("index.unassigned.node_left.delayed_timeout", "1h"));
+  @ParameterizedTest
+  @CsvSource({",5", "1h,60"})
+  void slowCopyIsReplacedBeforeItsRemoval(String indexDelay, int expectedDelaySeconds) {
+    startLoad(
+        1,
+        indexDelay == null
+            ? Settings.EMPTY
+            : Settings.EMPTY.withSetting("index.unassigned.node_left.delayed_timeout", indexDelay));
     simulation.addInvariant(
         () -> assertThat(getRouting().listActiveCopies(getState())).hasSizeGreaterThan(1));
     markAsSlow(replica);
-    runSeconds(10);
+    runSeconds(expectedDelaySeconds - 1);
+    assertThat(getRouting().copies().stream().map(this::getNode)).containsOnly(primary, replica);
+    runSeconds(6);
     load.takeMaxWriteMillis();
 
     runSeconds(5);

@@ -24,10 +24,13 @@ final class DemandAssessor {
   private static final long MAX_HEAD_START_NANOS = Nanos.ofSeconds(45);
 
   /**
-   * Writes wait for an active copy on a slow node until it is replaced, whatever delay the index
-   * sets. The copies of a briefly isolated node have left their in-sync sets by this time.
+   * Writes wait for an active copy on a slow node until it is replaced. The copies of a briefly
+   * isolated node have left their in-sync sets by this time.
    */
   private static final long SLOW_COPY_DELAY_NANOS = Nanos.ofSeconds(5);
+
+  /** Bounds that wait in an index that sets its own delay, which is meant for restarts. */
+  private static final long MAX_SLOW_COPY_DELAY_NANOS = Nanos.ofSeconds(60);
 
   private final PlacementTracker tracker;
   private final PlacementRules rules;
@@ -82,7 +85,13 @@ final class DemandAssessor {
             rules.computeRebuildNanos(copy.node(), index)
                 - computeHeadStartNanos(shard, copy, index);
         if (copy.active()) {
-          dueNanos = Math.min(dueNanos, copy.node().failedSinceNanos + SLOW_COPY_DELAY_NANOS);
+          dueNanos =
+              Math.min(
+                  dueNanos,
+                  copy.node().failedSinceNanos
+                      + (setsDelay(index) && !copy.node().excluded
+                          ? MAX_SLOW_COPY_DELAY_NANOS
+                          : SLOW_COPY_DELAY_NANOS));
         }
         if (dueNanos <= scheduler.getNanos()) {
           return demandCopy(shard, copy, activeCount);
@@ -205,12 +214,16 @@ final class DemandAssessor {
       TrackedShard shard, TrackedShard.Copy failedCopy, IndexMetadata index) {
     if (isUnfinished(shard, failedCopy)
         || failedCopy.node().info.hasStoppedCleanly()
-        || index.settings().values().containsKey(IndexSettings.NODE_LEFT_DELAY.key())) {
+        || setsDelay(index)) {
       return 0;
     } else if (failedCopy.node().info.slow()) {
       return MAX_HEAD_START_NANOS;
     }
     long bytesPerSecond = ClusterSettings.BACKGROUND_BYTES_PER_SECOND.getValue(tracker.getState());
     return Math.min(MAX_HEAD_START_NANOS, Nanos.ofSeconds(shard.sizeBytes / bytesPerSecond));
+  }
+
+  private static boolean setsDelay(IndexMetadata index) {
+    return index.settings().values().containsKey(IndexSettings.NODE_LEFT_DELAY.key());
   }
 }
