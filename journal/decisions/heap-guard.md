@@ -24,6 +24,13 @@ Allocated bytes include garbage, so a long harmless task can fail before the gui
 
 With the guard alone, and nothing more counted, the triggers of L4, L5, L7 and L8 ended no node. That of L12 still did, because its code ran as no task.
 
+Three nodes of 384 MB were overloaded with the profile `site` for 150 s, at 6,000 operations/s, on 10 cores of a busy machine. One run each:
+
+| build | completed operations/s | full collections | of those, by the guard | times that the heap counted as full |
+|---|---|---|---|---|
+| 0.4.0 | 4,907 | 18 | | |
+| with the guard, and the other fixes of that day | 4,867 | 11 | 3 | 0 |
+
 ## Retries
 
 A rule for retries alone does nothing: a silent node is hedged after 50 ms, so a fatal search reaches every copy before the first node exits. A coordinator also cannot tell an exit for lack of
@@ -32,5 +39,8 @@ heap from `kill -9`, and a limit of two disconnects would fail searches when a z
 So the monitor thread reports what a task has allocated to the call's sender, after each further 128 KB. That needs no cooperation of the task, and works inside a library call. A call with a
 recent report is not hedged. If the task and the old generation have both grown by an eighth of the heap, and that is over half full, the report says that the call endangers the node. The loss
 of such a call is a 500, which neither the coordinator nor a client retries. Every other loss is retried as before.
+
+To test this, a build was patched so that one search exhausts the heap inside the JDK, on a shard with three copies. With a first report after 1 MB, a coordinator without a copy lost one node in 3 of 3 runs. One that
+ran the search itself lost all three in 4 runs, and a trace of a later run had its first report only after 50 ms. With 128 KB it lost one node in 4 of 4 runs.
 
 Three cases remain. One huge allocation gives no time for a report. A search that waits in a queue for 50 ms can be hedged before it starts. And a search of many shards reaches many nodes at once.

@@ -222,7 +222,8 @@ final class NodeAssembly implements Closeable {
     CatRoutes.registerRoutes(
         router, adminContext, searches, services.getSnapshotService().getClient());
     StatusPageRoutes.registerRoutes(router, adminContext);
-    SearchRoutes.registerRoutes(documentRouter, searches, services.getDocumentCoordinator());
+    SearchRoutes.registerRoutes(
+        documentRouter, runtime, searches, services.getDocumentCoordinator());
     AnalyzeHandler.registerRoutes(router, runtime, view, new SchemaTextAnalyzer(schemas));
     if (options.securityDirectory != null) {
       new CredentialRoutes(view, masterClient, runtime.getScheduler(Lane.Kind.DATA))

@@ -35,15 +35,21 @@ import wulan.runtime.ExactJson;
 import wulan.runtime.Limit;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
+import wulan.runtime.task.BlockingExecutor;
 import wulan.state.index.Alias;
 import wulan.state.index.IndexMetadata;
 
 /**
  * Fills in the documents that {@code terms}, {@code more_like_this} and {@code percolate} queries
  * refer to, before a search is parsed.
+ *
+ * @param executor parses the documents, and calls back on the data loop
  */
-record DocumentLookups(DocumentCoordinator coordinator, SearchCoordinator searchCoordinator) {
-  /** Bounds the memory and the time that parsing takes on the data loop. */
+record DocumentLookups(
+    DocumentCoordinator coordinator,
+    SearchCoordinator searchCoordinator,
+    BlockingExecutor executor) {
+  /** Bounds the memory and the time that parsing the filled searches takes. */
   private static final int MAX_VALUE_COUNT = 1 << 18;
 
   /** Below these keys, {@code wrapper} is a field name or the client's data instead of a query. */
@@ -164,17 +170,14 @@ record DocumentLookups(DocumentCoordinator coordinator, SearchCoordinator search
             searches,
             scopes.entrySet().iterator(),
             callback.onResult(
-                outcomes -> {
-                  RestHandler.Action resolvedAction;
-                  try {
-                    fillValues(request, searches, outcomes.iterator());
-                    resolvedAction = preparer.get();
-                  } catch (RuntimeException exception) {
-                    callback.onFailure(WulanException.convertException(exception));
-                    return;
-                  }
-                  resolvedAction.executeAction(callback);
-                }));
+                outcomes ->
+                    executor.submitTask(
+                        () -> {
+                          fillValues(request, searches, outcomes.iterator());
+                          return preparer.get();
+                        },
+                        callback.onResult(
+                            resolvedAction -> resolvedAction.executeAction(callback)))));
   }
 
   /** Adds the lookups in the indices of {@code scopes}, and then reads all of {@code searches}. */

@@ -4,15 +4,25 @@ import wulan.coordinator.document.DocumentCoordinator;
 import wulan.coordinator.search.SearchCoordinator;
 import wulan.rest.http.Access;
 import wulan.rest.http.RestRouter;
+import wulan.runtime.NodeRuntime;
+import wulan.runtime.network.Lane;
 
 /** The routes of search, multi-search, count, explain, validation, scroll and point in time. */
 public final class SearchRoutes {
   private SearchRoutes() {}
 
   public static void registerRoutes(
-      RestRouter router, SearchCoordinator coordinator, DocumentCoordinator documents) {
+      RestRouter router,
+      NodeRuntime runtime,
+      SearchCoordinator coordinator,
+      DocumentCoordinator documents) {
     SearchCoordinator searches = coordinator.bindToSearchLoop();
-    DocumentLookups lookups = new DocumentLookups(documents, coordinator);
+    DocumentLookups lookups =
+        new DocumentLookups(
+            documents,
+            coordinator,
+            runtime.getExecutor(
+                NodeRuntime.Pool.REQUEST, runtime.getLane(Lane.Kind.DATA).scheduler()));
     router.registerRoute(
         "GET,POST", null, new SearchHandler(searches, lookups), "/_search", "/{index}/_search");
     router.registerRoute(

@@ -159,6 +159,7 @@ public final class HeapGuard {
       return work.call();
     }
     if (slot.guard != this) {
+      slots.removeIf(other -> !other.thread.isAlive());
       slot.guard = this;
       slots.add(slot);
     }
@@ -233,8 +234,6 @@ public final class HeapGuard {
       Task task = slot.task;
       if (task != null) {
         samples.add(sampleTask(slot, task));
-      } else if (!slot.thread.isAlive()) {
-        slots.remove(slot);
       }
     }
     return samples;
