@@ -97,6 +97,31 @@ final class FullDiskTest {
     assertThat(first.service.createNodeReport().diskUsage().totalBytes()).isGreaterThan(1 << 20);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void movedCopyIsDeletedWhileTheWalCannotBeWritten(boolean losesPower) {
+    DataNode third = fixture.nodes.get(2);
+    fixture.addCopy(third, null);
+    fixture.assertConverges(fixture.nodes);
+    SimulatedDisk disk = second.machine.getDisk();
+    disk.setCopyOnWrite(true);
+    disk.setFull(true);
+    fixture.runForMillis(2000);
+
+    recovery.retireCopy(second);
+
+    fixture.waitUntil(() -> disk.getUsedBytes() < STORE_BYTES);
+    if (losesPower) {
+      second.crashNode();
+    }
+    disk.setFull(false);
+    if (losesPower) {
+      second.startNode();
+    }
+    fixture.addCopy(second, null);
+    fixture.assertConverges(fixture.nodes);
+  }
+
   @Test
   void watermarkFollowsItsSetting() {
     first.machine.getDisk().setCapacity(LARGE_CAPACITY_BYTES);

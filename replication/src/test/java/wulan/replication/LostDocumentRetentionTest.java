@@ -1,5 +1,6 @@
 package wulan.replication;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wulan.replication.ShardFixture.SHARD;
 
@@ -89,6 +90,21 @@ final class LostDocumentRetentionTest {
     fixture.runForMillis(60_000);
 
     assertThat(fixture.isActive(oldReplica)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Copies with different lost documents are not repaired from each other.",
+      withExceptions = AssertionError.class)
+  void repairsCopiesWithDifferentLostDocuments() {
+    fixture.putDocument("other", "1");
+    fixture.refreshShard();
+    primary.getStore().markDocumentLost("lost");
+    oldReplica.getStore().markDocumentLost("other");
+
+    fixture.runForMillis(60_000);
+
+    assertThat(primary.getStore().listLostDocuments()).isEmpty();
   }
 
   private void unassignReplica() {

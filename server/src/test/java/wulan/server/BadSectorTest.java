@@ -19,7 +19,9 @@ import org.junit.jupiter.api.io.TempDir;
 /** Starts the only node of a cluster with each sector of its files overwritten in turn. */
 class BadSectorTest {
   private static final int SECTOR_BYTES = 4096;
-  private static final List<String> IDS = List.of("flushed-1", "flushed-2", "logged-1", "logged-2");
+  private static final String LARGE_ID = "large";
+  private static final List<String> IDS =
+      List.of(LARGE_ID, "flushed-1", "flushed-2", "logged-1", "logged-2");
 
   @Test
   void noSectorLosesAShardOrADocumentWhoseRecordIsElsewhere(@TempDir Path directory)
@@ -50,12 +52,14 @@ class BadSectorTest {
           Files.write(file.getKey(), replaceSector(content, start));
           cluster.startNode(0);
           String text = new String(sector, ISO_8859_1);
-          boolean isSegment = file.getKey().getParent().endsWith("index");
+          String fileName = file.getKey().getFileName().toString();
           for (String id : IDS) {
             assertDocument(
                 cluster,
                 id,
-                isSegment && text.contains(formatSource(id)),
+                (fileName.startsWith("values-") && id.equals(LARGE_ID))
+                    || (file.getKey().getParent().endsWith("index")
+                        && text.contains("{\"title\":\"" + id)),
                 "offset " + start + " of " + dataDirectory.relativize(file.getKey()));
           }
           cluster.sendOk("PUT", "/ads/_doc/new", formatSource("new"));
@@ -65,7 +69,7 @@ class BadSectorTest {
     }
   }
 
-  /** A record has no redundancy on a sole copy, so a get of a corrupt one is an error. */
+  /** A record or a large value has no redundancy on a sole copy, so a get of a corrupt one is an error. */
   private static void assertDocument(
       TestCluster cluster, String id, boolean isRecordCorrupt, String description) {
     TestCluster.Response response = cluster.sendRequest("GET", "/ads/_doc/" + id, null);
@@ -76,7 +80,8 @@ class BadSectorTest {
   }
 
   private static String formatSource(String id) {
-    return "{\"title\":\"" + id + "\"}";
+    String text = id.equals(LARGE_ID) ? "motor ".repeat(400) : "";
+    return "{\"title\":\"%s\",\"text\":\"%s\"}".formatted(id, text);
   }
 
   private static boolean isZero(byte[] content, int start, int end) {

@@ -1,5 +1,6 @@
 package wulan.simulator;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -103,6 +104,30 @@ class NewShardScenarioTest {
 
     ClusterState state = checked.checker.getLatestState();
     assertThat(state.getShard(new ShardId(request.uuid(), 0)).findActivePrimary(state)).isNotNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Nothing proves that a shard whose primary has started was never written.",
+      withExceptions = AssertionError.class)
+  void startedShardThatWasNeverWrittenStartsAgainOnAnOldDisk() {
+    startCluster(1);
+    SimulatedNode node = checked.cluster.listDataNodes().getFirst();
+    SimulatedDisk image = node.getMachine().getDisk().copyDisk();
+    node.getMachine().killProcess();
+    checked.simulation.runFor(Nanos.ofSeconds(20));
+    CreateIndexRequest request = createIndex();
+    checked.simulation.runFor(Nanos.ofSeconds(10));
+
+    checked.checker.allowDiskRollback(node.listIdentities().getLast().id());
+    node.getMachine().losePower();
+    node.getMachine().replaceDisk(image);
+    checked.simulation.runFor(Nanos.ofSeconds(120));
+
+    ClusterState state = checked.checker.getLatestState();
+    assertThat(state.getShard(new ShardId(request.uuid(), 0)).findActivePrimary(state))
+        .as("the primary")
+        .isNotNull();
   }
 
   private void startCluster(int dataNodeCount) {

@@ -1,5 +1,7 @@
 package wulan.engine.store;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static wulan.engine.store.ListingHistory.INDEX;
@@ -132,6 +134,17 @@ class LostTombstoneTest {
     store.forceMerge(1);
     assertThat(store.getDocument("sold1", false)).isNull();
     assertThat(store.getDocument("sold2", false)).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A corrupt tombstone fails each write of its ID until it expires.",
+      withExceptions = AssertionError.class)
+  void aWriteFindsTheVersionThatItReplaces() throws IOException {
+    applyOperation(INDEX, "sold1", null);
+    corruptTombstone("sold1");
+
+    assertThatCode(() -> store.findReplacedVersion("sold1")).doesNotThrowAnyException();
   }
 
   private void assertLost(String id) {

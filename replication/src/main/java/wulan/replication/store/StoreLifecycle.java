@@ -278,33 +278,38 @@ public final class StoreLifecycle {
   }
 
   /**
-   * Deletes the store and its log. Unless the index is deleted, the log is first discarded durably,
-   * so that it is never replayed onto a later store. That needs free disk space.
+   * Deletes the store and its log. Unless the index is deleted, the log is discarded durably before a
+   * later store can exist, onto which it would be replayed. That needs free disk space, so at the
+   * flood stage the files go first.
    */
   public void deleteStore(boolean indexDeleted, Runnable onDeleted) {
     leaveClosed(new Deleting());
-    Runnable deleteFiles =
-        () ->
-            context.backgroundExecutor.submitTask(
-                StoreFailures.classifyFailures(
-                    () -> {
-                      context.stores.deleteStore(shardId);
-                      return Unit.INSTANCE;
-                    }),
-                Callback.createCallback(
-                    _ -> {
-                      failures.clearFailure();
-                      mismatchedCommit = null;
-                      state = new Closed(null);
-                      onDeleted.run();
-                    },
-                    this::failTransition));
+    Runnable finishDeletion =
+        () -> {
+          failures.clearFailure();
+          mismatchedCommit = null;
+          state = new Closed(null);
+          onDeleted.run();
+        };
     if (indexDeleted) {
       log.resetLog(() -> {});
-      deleteFiles.run();
+      deleteFiles(finishDeletion);
+    } else if (context.diskMonitor.isAtFloodStage()) {
+      log.resetLog(() -> {});
+      deleteFiles(() -> log.awaitDurable(finishDeletion));
     } else {
-      log.resetLog(deleteFiles);
+      log.resetLog(() -> deleteFiles(finishDeletion));
     }
+  }
+
+  private void deleteFiles(Runnable onDeleted) {
+    context.backgroundExecutor.submitTask(
+        StoreFailures.classifyFailures(
+            () -> {
+              context.stores.deleteStore(shardId);
+              return Unit.INSTANCE;
+            }),
+        Callback.createCallback(_ -> onDeleted.run(), this::failTransition));
   }
 
   /**
