@@ -69,7 +69,10 @@ class BadSectorTest {
     }
   }
 
-  /** A record or a large value has no redundancy on a sole copy, so a get of a corrupt one is an error. */
+  /**
+   * A record or a large value has no redundancy on a sole copy, so a get of a corrupt one is an
+   * error.
+   */
   private static void assertDocument(
       TestCluster cluster, String id, boolean isRecordCorrupt, String description) {
     TestCluster.Response response = cluster.sendRequest("GET", "/ads/_doc/" + id, null);

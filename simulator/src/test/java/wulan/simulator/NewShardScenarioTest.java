@@ -1,11 +1,11 @@
 package wulan.simulator;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.api.document.WriteOptions;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;

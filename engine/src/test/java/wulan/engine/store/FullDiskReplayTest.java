@@ -2,6 +2,7 @@ package wulan.engine.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static wulan.engine.store.ListingHistory.INDEX;
 import static wulan.engine.store.TestIndices.SHARD_ID;
 
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.engineapi.store.ShardStore;
 import wulan.engineapi.store.StoreRefusedException;
 
@@ -43,6 +45,28 @@ class FullDiskReplayTest {
       verifyStore(provider, store);
       store.close();
       verifyStore(provider, provider.openStore(SHARD_ID, INDEX));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A replay on a full disk fails if its files exceed three eighths of the heap.",
+      withExceptions = AssertionError.class)
+  void replaysMoreThanTheHeapHasRoomFor(@TempDir Path root) throws IOException {
+    StoreLimits limits = new StoreLimits(1 << 20, TAIL_BUDGET_BYTES, 2048, 2048, 32 << 20, 1 << 20);
+    try (LuceneStoreProvider provider =
+        new LuceneStoreProvider(
+            root,
+            TestIndices.SCHEMAS,
+            new StoreMaintenance(limits),
+            path -> directory = new FaultyDirectory(path))) {
+      ShardStore store = provider.openStore(SHARD_ID, INDEX);
+      setDiskFull(true);
+
+      Throwable failure =
+          catchThrowable(() -> store.applyOperations(INDEX, history.addOperations(1500)));
+
+      assertThat(String.valueOf(failure)).doesNotContain("the disk is full");
     }
   }
 

@@ -278,8 +278,8 @@ public final class StoreLifecycle {
   }
 
   /**
-   * Deletes the store and its log. Unless the index is deleted, the log is discarded durably before a
-   * later store can exist, onto which it would be replayed. That needs free disk space, so at the
+   * Deletes the store and its log. Unless the index is deleted, the log is discarded durably before
+   * a later store can exist, onto which it would be replayed. That needs free disk space, so at the
    * flood stage the files go first.
    */
   public void deleteStore(boolean indexDeleted, Runnable onDeleted) {
