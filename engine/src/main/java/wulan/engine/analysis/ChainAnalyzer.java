@@ -187,7 +187,7 @@ final class ChainAnalyzer extends Analyzer {
   protected TokenStreamComponents createComponents(String fieldName) {
     Tokenizer tokenizer = tokenizerFactory.get();
     return ComponentReuse.createComponents(
-        this, tokenizer::setReader, applyStages(tokenFilters, tokenizer, false));
+        this, RescanMeter.createSource(tokenizer), applyStages(tokenFilters, tokenizer, false));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package wulan.engine.analysis;
 
 import java.io.IOException;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.apache.lucene.analysis.TokenFilter;
 import org.apache.lucene.analysis.TokenStream;
@@ -16,7 +17,7 @@ import wulan.runtime.regex.StepBudget;
  */
 final class FilterGuard extends TokenFilter {
   /** A filter can list all parts of a token before it emits the first. */
-  private static final int MAX_INPUT_LENGTH = 1 << 18;
+  private static final int MAX_INPUT_LENGTH = 1 << 16;
 
   /** The decompounder lists up to 255 subwords for each character. */
   private static final int MAX_COMPOUND_LENGTH = 1024;
@@ -26,6 +27,25 @@ final class FilterGuard extends TokenFilter {
 
   /** Most filters copy the whole input token for each token that they emit. */
   private static final int COPIED_CHARACTERS_PER_STEP = 32;
+
+  /** Stemmers and normalizations shift the rest of a token for each character that they change. */
+  private static final int SQUARED_LENGTH_PER_STEP = 128;
+
+  /** The types, beside the removing ones, that change each token in linear time. */
+  private static final Set<String> LINEAR_TYPES =
+      Set.of(
+          "lowercase",
+          "uppercase",
+          "asciifolding",
+          "trim",
+          "truncate",
+          "reverse",
+          "elision",
+          "apostrophe",
+          "keyword_marker",
+          "stemmer_override",
+          "icu_normalizer",
+          "icu_folding");
 
   private final CharTermAttribute term = addAttribute(CharTermAttribute.class);
   private final InputMeter meter;
@@ -39,7 +59,7 @@ final class FilterGuard extends TokenFilter {
   /** Returns {@code filter}, of the stage type {@code type}, within the limits. */
   static UnaryOperator<TokenStream> guardFilter(
       String name, String type, UnaryOperator<TokenStream> filter) {
-    if (WordTermSource.mapsEachToken(type) || ChainAnalyzer.REMOVING_TYPES.contains(type)) {
+    if (LINEAR_TYPES.contains(type) || ChainAnalyzer.REMOVING_TYPES.contains(type)) {
       return filter;
     }
     int maxInputLength =
@@ -50,7 +70,8 @@ final class FilterGuard extends TokenFilter {
         };
     return input -> {
       InputMeter meter = new InputMeter(input, name, maxInputLength);
-      return new FilterGuard(filter.apply(meter), meter);
+      TokenStream output = filter.apply(meter);
+      return WordTermSource.mapsEachToken(type) ? output : new FilterGuard(output, meter);
     };
   }
 
@@ -109,6 +130,9 @@ final class FilterGuard extends TokenFilter {
       }
       longestLength = Math.max(longestLength, latestLength);
       steps.addInput(offset.startOffset(), offset.endOffset());
+      if (maxLength != Integer.MAX_VALUE) {
+        steps.chargeSteps((long) latestLength * latestLength / SQUARED_LENGTH_PER_STEP);
+      }
       return true;
     }
 

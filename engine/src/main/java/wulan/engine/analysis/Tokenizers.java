@@ -27,9 +27,13 @@ import wulan.state.index.IndexSettings;
 
 /** Lucene's tokenizers under OpenSearch's names. */
 final class Tokenizers {
-  private static final int DEFAULT_MAX_TOKEN_LENGTH = 255;
+  static final int DEFAULT_MAX_TOKEN_LENGTH = 255;
+
+  /**
+   * {@code classic} is absent, because a write must run it to learn whether it exceeds its steps.
+   */
   private static final Set<String> SHORT_TOKEN_TYPES =
-      Set.of("standard", "classic", "uax_url_email", "whitespace", "letter");
+      Set.of("standard", "uax_url_email", "whitespace", "letter");
 
   private Tokenizers() {}
 

@@ -58,7 +58,7 @@ final class WordTermSource implements TermSource {
     this.lowercasesAlphanumerics = lowercasesAlphanumerics;
   }
 
-  /** Returns whether a filter of {@code type} changes each token by itself, in linear time. */
+  /** Returns whether a filter of {@code type} changes each token by itself, and removes none. */
   static boolean mapsEachToken(String type) {
     return CHANGING_TYPES.contains(type) || TokenFilters.NORMALIZING_TYPES.contains(type);
   }

@@ -157,6 +157,42 @@ class FilterLimitsTest {
     assertThat(listIndexedTerms(index, source)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"arabic_normalization", "brazilian_stem"})
+  void refusesLongTokensOnWhichAFilterIsQuadratic(String type) {
+    IndexMetadata index = createFilterIndex("keyword", type, "");
+    String value = "'" + "a".repeat(32_000) + "'";
+
+    validateWrite(index, null, "{'title':" + value + "}");
+    assertRefusal(
+        () -> validateWrite(index, null, "{'title':[" + (value + ",").repeat(10) + value + "]}"),
+        "limit of steps");
+    assertRefusal(
+        () -> validateWrite(index, null, "{'title':'" + "\u0640".repeat(70_000) + "'}"),
+        "at most 65536 characters");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"classic", "standard", "uax_url_email"})
+  void refusesATextThatATokenizerWouldScanRepeatedly(String type) {
+    IndexMetadata index =
+        createIndex(
+            MAPPING,
+            "{'analysis.analyzer.a.tokenizer':'t','analysis.tokenizer.t.type':'%s'%s}"
+                .formatted(
+                    type,
+                    type.equals("classic")
+                        ? ""
+                        : ",'analysis.tokenizer.t.max_token_length':100000"));
+
+    validateWrite(index, null, "{'title':'" + "a-b_c ".repeat(20_000) + "'}");
+    assertRefusal(
+        () ->
+            validateWrite(
+                index, null, "{'title':'" + "a-".repeat(20_000) + "_".repeat(9000) + "'}"),
+        "limit of steps");
+  }
+
   @Test
   void limitsTheWordsOfBeiderMorse() {
     IndexMetadata index = createFilterIndex("whitespace", "phonetic", "encoder':'beider_morse");
