@@ -55,6 +55,22 @@ class TermVectorsApiTest {
   }
 
   @Test
+  void countsNoPostingOfAReplacedDocument() {
+    cluster.sendExpecting(200, "PUT", "/edited", "{'settings':{'number_of_shards':1}}");
+    for (int write = 0; write < 12; write++) {
+      cluster.sendOk("PUT", "/edited/_doc/" + write % 10, "{\"title\":\"red red bike\"}");
+    }
+
+    JsonNode title =
+        cluster
+            .sendOk("GET", "/edited/_termvectors/0?fields=title&term_statistics", null)
+            .at("/term_vectors/title");
+
+    assertThat(title.at("/field_statistics/sum_doc_freq").asInt()).isEqualTo(20);
+    assertThat(title.findValuesAsText("ttf")).containsExactly("10", "20");
+  }
+
+  @Test
   void countsKeywordsThatExceedTheLimitsOfPatterns() {
     cluster.sendExpecting(
         200, "PUT", "/links", "{'mappings':{'properties':{'url':{'type':'keyword'}}}}");

@@ -129,8 +129,10 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
   private static boolean maySelectBelow(List<String> patterns, String path) {
     for (String pattern : patterns) {
       int wildcardIndex = pattern.indexOf('*');
-      if (pattern.regionMatches(
-          0, path, 0, wildcardIndex < 0 ? path.length() : Math.min(wildcardIndex, path.length()))) {
+      if (wildcardIndex >= 0 && wildcardIndex <= path.length()
+          ? pattern.regionMatches(0, path, 0, wildcardIndex)
+          : path.isEmpty()
+              || (pattern.startsWith(path) && pattern.startsWith(".", path.length()))) {
         return true;
       }
     }

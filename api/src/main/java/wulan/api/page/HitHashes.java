@@ -3,6 +3,7 @@ package wulan.api.page;
 import static wulan.api.aggregation.DistinctCounter.hashLong;
 
 import org.jspecify.annotations.Nullable;
+import wulan.api.search.GroupCounts;
 import wulan.runtime.ShardId;
 
 /** The hashes by which a {@link PageCursor} names hits. Clients keep them, so they never change. */
@@ -19,7 +20,9 @@ public final class HitHashes {
 
   /** Returns 0 for a hit without a collapse key. */
   static long hashGroup(@Nullable Object collapseKey) {
-    return collapseKey == null ? 0 : hashText(1, collapseKey.toString());
+    return collapseKey == null
+        ? 0
+        : hashText(1, String.valueOf(GroupCounts.normalizeKey(collapseKey)));
   }
 
   private static long hashText(long seed, String text) {

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import wulan.api.search.GroupCounts;
 import wulan.api.search.Hit;
 import wulan.api.search.HitComparator;
 import wulan.api.search.SearchBody;
@@ -126,7 +127,7 @@ final class PageComposer {
   private final CandidateQueue organic;
   private final CandidateQueue promoted;
   private final Set<DocumentKey> seenDocuments = new HashSet<>();
-  private final Map<@Nullable Object, Integer> hitCountsByGroup = new HashMap<>();
+  private final GroupCounts groups = new GroupCounts();
 
   // The tied hits of the cursor, which count even if an edit has moved them out of a ranking.
   private final Set<Long> shownDocumentHashes = new HashSet<>();
@@ -244,8 +245,7 @@ final class PageComposer {
     return !shownDocumentHashes.contains(Rankings.getDocumentHash(hit))
         && seenDocuments.add(new DocumentKey(hit))
         && (body.collapse() == null
-            || hitCountsByGroup.merge(hit.collapseKey(), 1, Integer::sum)
-                <= body.collapse().maxHitsPerGroup() - countShownHits(hit));
+            || groups.countHit(hit) <= body.collapse().maxHitsPerGroup() - countShownHits(hit));
   }
 
   /** Returns how many of the cursor's tied hits are in the group of {@code hit}. */

@@ -1,9 +1,7 @@
 package wulan.api.search;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,13 +44,10 @@ public record Hits(long totalCount, float maxScore, List<Hit> hits) {
     }
     candidates.sort(new HitComparator(sort));
     if (collapse != null) {
-      Map<@Nullable Object, Integer> hitCounts = new HashMap<>();
+      GroupCounts groups = new GroupCounts();
       candidates =
           candidates.stream()
-              .filter(
-                  hit ->
-                      hitCounts.merge(hit.collapseKey(), 1, Integer::sum)
-                          <= collapse.maxHitsPerGroup())
+              .filter(hit -> groups.countHit(hit) <= collapse.maxHitsPerGroup())
               .toList();
     }
     return new Hits(totalCount, maxScore, candidates).sliceHits(0, limit);

@@ -154,6 +154,23 @@ public record SearchBody(
         newComposition);
   }
 
+  public SearchBody withSort(List<SortKey> sort) {
+    return new SearchBody(
+        query,
+        postFilter,
+        minScore,
+        new HitsRequest(hits.from(), hits.size(), sort, hits.trackScores(), hits.fetch()),
+        searchAfter,
+        collapse,
+        totalHitsLimit,
+        terminateAfter,
+        aggregations,
+        rescore,
+        isConfined,
+        suggesters,
+        composition);
+  }
+
   public SearchBody withSearchAfter(SearchAfter position) {
     return new SearchBody(
         query,

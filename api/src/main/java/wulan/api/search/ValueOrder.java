@@ -17,6 +17,13 @@ public final class ValueOrder {
         : order;
   }
 
+  /**
+   * Returns whether a long equals {@code value} under {@link #compareNumbers}, as none does -0.0.
+   */
+  public static boolean isLong(double value) {
+    return value < 0x1p63 && Double.compare((double) (long) value, value) == 0;
+  }
+
   /** Compares in code point order, which is Lucene's UTF-8 byte order. */
   public static int compareStrings(String left, String right) {
     int commonLength = Math.min(left.length(), right.length());

@@ -3,6 +3,8 @@ package wulan.api.document;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import wulan.runtime.Json;
@@ -11,6 +13,14 @@ class SourceFilterTest {
   private static final String SOURCE =
       """
        { "price" : 1.50, "seller": {"id": "s\\"}", "phone": 7}, "tags": [{"a": 1}, {"b": 2}, 3], "x.\\u0079": [] }""";
+
+  @Test
+  void keepsTheEmptyElementsOfAnArrayWhoseNameOnlyStartsAPattern() {
+    String source = "{\"photos\": [{}, [], {\"url\": \"b.jpg\"}]}";
+    SourceFilter filter = new SourceFilter(true, List.of(), List.of("photos_raw", "photos_*"));
+
+    assertThat(new String(filter.filterSource(source.getBytes(UTF_8)), UTF_8)).isEqualTo(source);
+  }
 
   @ParameterizedTest
   @CsvSource(

@@ -35,7 +35,8 @@ public final class StatisticsRound {
     CollectStatistics operation =
         new CollectStatistics(
             EncodedShardRequest.encodeRequest(
-                new ShardSearchRequest(request.body(), scheduler.getWallMillis(), null)));
+                new ShardSearchRequest(request.body(), scheduler.getWallMillis(), null)
+                    .withLivePostingCounts()));
     ResponseBudget budget = services.memory().createResponseBudget();
     ScatterRound.startRound(
         services,

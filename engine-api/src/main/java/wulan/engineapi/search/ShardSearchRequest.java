@@ -2,6 +2,7 @@ package wulan.engineapi.search;
 
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.SearchBody;
+import wulan.runtime.codec.Feature;
 import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 import wulan.runtime.network.Message;
@@ -14,6 +15,10 @@ import wulan.runtime.network.Message;
  * @param defersTopHits whether a node can return hits of {@code top_hits} without their content
  * @param hashesDoubles always true
  * @param aliasNowMillis the value of {@code now} in alias filters, or null for {@code nowMillis}
+ * @param hashesIntegralDoubles whether {@code cardinality} counts a double and an equal long once.
+ *     It is false until every node of the cluster can do so.
+ * @param countsLivePostings whether the collected statistics on which no score depends are exact
+ *     too, instead of upper bounds
  */
 @TypeId(790)
 public record ShardSearchRequest(
@@ -22,20 +27,36 @@ public record ShardSearchRequest(
     @Nullable ScoreStatistics statistics,
     @Since(value = 3, droppable = true) boolean defersTopHits,
     @Since(value = 3, droppable = true) boolean hashesDoubles,
-    @Since(value = 5, droppable = true) @Nullable Long aliasNowMillis)
+    @Since(value = 5, droppable = true) @Nullable Long aliasNowMillis,
+    @Since(value = 5, droppable = true) boolean hashesIntegralDoubles,
+    @Since(value = 5, droppable = true) boolean countsLivePostings)
     implements Message {
   public ShardSearchRequest(SearchBody body, long nowMillis, @Nullable ScoreStatistics statistics) {
-    this(body, nowMillis, statistics, false, true, null);
+    this(body, nowMillis, statistics, false, true, null, true, false);
   }
 
   public ShardSearchRequest withDeferredTopHits(boolean newDefersTopHits) {
     return new ShardSearchRequest(
-        body, nowMillis, statistics, newDefersTopHits, hashesDoubles, aliasNowMillis);
+        body,
+        nowMillis,
+        statistics,
+        newDefersTopHits,
+        hashesDoubles,
+        aliasNowMillis,
+        hashesIntegralDoubles,
+        countsLivePostings);
   }
 
   public ShardSearchRequest withStatistics(ScoreStatistics newStatistics) {
     return new ShardSearchRequest(
-        body, nowMillis, newStatistics, defersTopHits, hashesDoubles, aliasNowMillis);
+        body,
+        nowMillis,
+        newStatistics,
+        defersTopHits,
+        hashesDoubles,
+        aliasNowMillis,
+        hashesIntegralDoubles,
+        countsLivePostings);
   }
 
   /**
@@ -44,7 +65,14 @@ public record ShardSearchRequest(
    */
   public ShardSearchRequest withCursorTime(long cursorMillis) {
     return new ShardSearchRequest(
-        body, cursorMillis, statistics, defersTopHits, hashesDoubles, getAliasNowMillis());
+        body,
+        cursorMillis,
+        statistics,
+        defersTopHits,
+        hashesDoubles,
+        getAliasNowMillis(),
+        hashesIntegralDoubles,
+        countsLivePostings);
   }
 
   public long getAliasNowMillis() {
@@ -53,6 +81,38 @@ public record ShardSearchRequest(
 
   public ShardSearchRequest withBody(SearchBody newBody) {
     return new ShardSearchRequest(
-        newBody, nowMillis, statistics, defersTopHits, hashesDoubles, aliasNowMillis);
+        newBody,
+        nowMillis,
+        statistics,
+        defersTopHits,
+        hashesDoubles,
+        aliasNowMillis,
+        hashesIntegralDoubles,
+        countsLivePostings);
+  }
+
+  /** Returns the request that all nodes of a cluster with {@code formatVersion} execute alike. */
+  public ShardSearchRequest withFormatVersion(int formatVersion) {
+    return new ShardSearchRequest(
+        body,
+        nowMillis,
+        statistics,
+        defersTopHits,
+        hashesDoubles,
+        aliasNowMillis,
+        Feature.INTEGRAL_DOUBLE_HASHES.isEnabled(formatVersion),
+        countsLivePostings);
+  }
+
+  public ShardSearchRequest withLivePostingCounts() {
+    return new ShardSearchRequest(
+        body,
+        nowMillis,
+        statistics,
+        defersTopHits,
+        hashesDoubles,
+        aliasNowMillis,
+        hashesIntegralDoubles,
+        true);
   }
 }

@@ -37,6 +37,7 @@ public final class AggregationContext {
   public final Cancellation cancellation = Cancellation.getCurrent();
   public final Workspace workspace = Workspace.getCurrent();
   public boolean needsScores;
+  public boolean hashesIntegralDoubles;
   public HitLoader.@Nullable Rescorer rescorer;
   public boolean hasGrownHashes;
   private final Set<Vocabulary> grownVocabularies = new HashSet<>();

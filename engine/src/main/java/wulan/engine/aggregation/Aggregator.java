@@ -31,15 +31,18 @@ public final class Aggregator implements AutoCloseable {
    * @param hitLoaders fetches the hits of {@code top_hits}
    * @param globalQuery supplies the query for the documents of a {@code global} aggregation
    * @param rescorer rescores the hits of {@code top_hits}, or null
+   * @param hashesIntegralDoubles whether {@code cardinality} counts a double and an equal long once
    */
   public Aggregator(
       AggregationPasses passes,
       QueryCompiler compiler,
       HitLoader.Factory hitLoaders,
       Supplier<Query> globalQuery,
-      HitLoader.@Nullable Rescorer rescorer) {
+      HitLoader.@Nullable Rescorer rescorer,
+      boolean hashesIntegralDoubles) {
     context = new AggregationContext(passes, compiler, hitLoaders, globalQuery);
     context.rescorer = rescorer;
+    context.hashesIntegralDoubles = hashesIntegralDoubles;
     try {
       collectors = new CollectorGroup(context, passes.aggregations, null);
     } catch (RuntimeException exception) {
@@ -84,7 +87,8 @@ public final class Aggregator implements AutoCloseable {
     context.releaseMemory();
   }
 
-  private void flushBatch() throws IOException {
+  /** Passes the added matches to the collectors. */
+  public void flushBatch() throws IOException {
     collectors.collectBatch(batch);
     batch.size = 0;
   }

@@ -2,6 +2,7 @@ package wulan.engine.index;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.ref.SoftReference;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Queue;
@@ -35,6 +36,8 @@ public final class FieldLengths implements Closeable {
   private static final int MAX_KEPT_TOTALS_COUNT = 4;
 
   private final Map<String, CachedField> cachedFields = new ConcurrentHashMap<>();
+  private final Map<String, SoftReference<GrowableWriter>> postingCountsByField =
+      new ConcurrentHashMap<>();
   private final Queue<MemoryBudget.Reservation> reservations = new ConcurrentLinkedQueue<>();
 
   /** Returns the totals of {@code liveDocs} in {@code field}, whose terms are {@code terms}. */
@@ -50,6 +53,40 @@ public final class FieldLengths implements Closeable {
     return new Totals(
         terms.getDocCount() - deleted.docCount(),
         terms.getSumTotalTermFreq() - deleted.tokenCount());
+  }
+
+  /**
+   * Returns the number of postings that {@code liveDocs} have in {@code field}, whose terms are
+   * {@code terms}.
+   */
+  long countPostings(String field, Terms terms, FixedBitSet liveDocs) throws IOException {
+    SoftReference<GrowableWriter> cached = postingCountsByField.get(field);
+    GrowableWriter counts = cached == null ? null : cached.get();
+    // The views of a tail differ in their number of documents.
+    if (counts == null || counts.size() != liveDocs.length()) {
+      counts = sumPostings(terms, liveDocs.length(), false);
+      postingCountsByField.put(field, new SoftReference<>(counts));
+    }
+    return sumLengths(liveDocs, true, counts::get).tokenCount();
+  }
+
+  /**
+   * Returns for each document the sum of its terms' frequencies, or else the number of its terms.
+   */
+  private static GrowableWriter sumPostings(Terms terms, int maxDoc, boolean sumsFrequencies)
+      throws IOException {
+    GrowableWriter sums = new GrowableWriter(1, maxDoc, PackedInts.FAST);
+    TermsEnum iterator = terms.iterator();
+    PostingsEnum postings = null;
+    while (iterator.next() != null) {
+      Cancellation.getCurrent().countSteps(iterator.docFreq());
+      postings = iterator.postings(postings, PostingsEnum.FREQS);
+      while (postings.nextDoc() != PostingsEnum.NO_MORE_DOCS) {
+        sums.set(
+            postings.docID(), sums.get(postings.docID()) + (sumsFrequencies ? postings.freq() : 1));
+      }
+    }
+    return sums;
   }
 
   /** Returns the fields whose lengths searches have needed. */
@@ -68,6 +105,7 @@ public final class FieldLengths implements Closeable {
   @Override
   public void close() {
     cachedFields.clear();
+    postingCountsByField.clear();
     for (MemoryBudget.Reservation held; (held = reservations.poll()) != null; ) {
       held.close();
     }
@@ -116,15 +154,7 @@ public final class FieldLengths implements Closeable {
         return decoded;
       }
     }
-    GrowableWriter lengths = new GrowableWriter(1, maxDoc, PackedInts.FAST);
-    TermsEnum iterator = terms.iterator();
-    PostingsEnum postings = null;
-    while (iterator.next() != null) {
-      postings = iterator.postings(postings, PostingsEnum.FREQS);
-      while (postings.nextDoc() != PostingsEnum.NO_MORE_DOCS) {
-        lengths.set(postings.docID(), lengths.get(postings.docID()) + postings.freq());
-      }
-    }
+    GrowableWriter lengths = sumPostings(terms, maxDoc, true);
     reserveBytes(lengths.ramBytesUsed());
     return lengths::get;
   }

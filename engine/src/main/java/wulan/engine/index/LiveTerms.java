@@ -62,6 +62,16 @@ final class LiveTerms extends FilterLeafReader.FilterTerms {
     return Math.min(in.getSumDocFreq(), getSumTotalTermFreq());
   }
 
+  /**
+   * Returns the exact value of {@link #getSumDocFreq}. The first call on a segment reads all
+   * postings.
+   */
+  long countPostings() throws IOException {
+    return in.getSumDocFreq() == in.getSumTotalTermFreq()
+        ? getSumTotalTermFreq()
+        : liveDocs.lengths().countPostings(field, in, liveDocs.docs());
+  }
+
   private FieldLengths.Totals computeTotals() throws IOException {
     return liveDocs.lengths().computeTotals(index, field, in, liveDocs);
   }

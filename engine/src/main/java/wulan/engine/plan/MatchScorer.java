@@ -26,6 +26,9 @@ final class MatchScorer {
   private final PlanContext context;
   private final boolean onlyTerms;
 
+  /** Whether each leaf is a term that lists its matches without candidates, as a phrase cannot. */
+  private final boolean listsAllMatches;
+
   /** Whether scores depend on no earlier evaluation of the documents. */
   private final boolean stateless;
 
@@ -34,10 +37,13 @@ final class MatchScorer {
     this.root = root;
     root.collectLeaves(leaves);
     boolean allTerms = true;
+    boolean allPostings = true;
     for (ScoringMatcher.Leaf leaf : leaves) {
       allTerms &= leaf instanceof TermScorer;
+      allPostings &= leaf.getCost() == Matcher.Cost.POSTINGS;
     }
     onlyTerms = allTerms;
+    listsAllMatches = allTerms && allPostings;
     stateless = onlyTerms && root.isStateless();
   }
 
@@ -57,7 +63,7 @@ final class MatchScorer {
    * reach it.
    */
   boolean findEssentialDocs(DocSet docs, float minScore) throws IOException {
-    if (!onlyTerms || root.getCost() == Matcher.Cost.POSITIONS) {
+    if (!listsAllMatches) {
       return false;
     }
     resetMaxScores(docs);

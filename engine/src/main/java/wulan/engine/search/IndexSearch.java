@@ -268,7 +268,8 @@ final class IndexSearch {
               };
             },
             () -> restrictToSearchable(MatchAllDocsQuery.INSTANCE),
-            rescorer);
+            rescorer,
+            job.hashesIntegralDoubles());
   }
 
   private @Nullable Collapser createCollapser() {

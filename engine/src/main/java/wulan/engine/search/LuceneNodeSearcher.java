@@ -484,7 +484,9 @@ public final class LuceneNodeSearcher implements NodeSearcher {
             for (Shard shard : confineShards(job, indexShards, _ -> true)) {
               checkDeadline.run();
               statistics.add(
-                  search.createSearcher(shard).collectStatistics(search.getScoringQuery()));
+                  search
+                      .createSearcher(shard)
+                      .collectStatistics(search.getScoringQuery(), job.countsLivePostings()));
             }
           }
           return ScoreStatistics.sumStatistics(statistics);

@@ -205,8 +205,8 @@ record NumericSortColumn(
       return integer;
     } else if (value instanceof String || value instanceof Boolean) {
       String text = value.toString();
-      // No date has 19 digits, but the sort value of a document without a date has.
-      if (textParser != null && !text.matches("-?\\d{19,}")) {
+      // The sort value of a document without a date has 19 digits or is infinite, as no date is.
+      if (textParser != null && !text.matches("-?(\\d{19,}|Infinity)")) {
         return textParser.applyAsLong(text);
       } else if (text.matches("-?\\d{1,19}") && new BigInteger(text).bitLength() < Long.SIZE) {
         return Long.parseLong(text);

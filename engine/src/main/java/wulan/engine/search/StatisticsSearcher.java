@@ -19,6 +19,7 @@ import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.column.ColumnQuery;
 import wulan.engine.document.IndexSchema;
+import wulan.engine.index.LivePostings;
 import wulan.engine.plan.ColumnWeight;
 import wulan.engine.query.BlendedTerm;
 import wulan.engine.query.KnnQuery;
@@ -36,6 +37,7 @@ sealed class StatisticsSearcher extends IndexSearcher
   private final IndexSchema schema;
   private final @Nullable ScoreStatistics globalStatistics;
   private @Nullable ScoreStatistics recordedStatistics;
+  private boolean countsLivePostings;
   private @Nullable ShardSnapshot snapshot;
 
   /** Creates a searcher that also evaluates {@code knn} queries. */
@@ -54,8 +56,13 @@ sealed class StatisticsSearcher extends IndexSearcher
     setQueryCache(null);
   }
 
-  /** Returns this shard's statistics of the fields and terms that {@code query} scores with. */
-  ScoreStatistics collectStatistics(Query query) throws IOException {
+  /**
+   * Returns this shard's statistics of the fields and terms that {@code query} scores with.
+   *
+   * @param newCountsLivePostings whether those on which no score depends are exact too
+   */
+  ScoreStatistics collectStatistics(Query query, boolean newCountsLivePostings) throws IOException {
+    countsLivePostings = newCountsLivePostings;
     ScoreStatistics statistics = new ScoreStatistics(new LinkedHashMap<>(), new LinkedHashMap<>());
     recordedStatistics = statistics;
     Query rewritten = rewrite(query);
@@ -107,7 +114,11 @@ sealed class StatisticsSearcher extends IndexSearcher
           clauseId,
           new TermCounts(docFreq, totalTermFreq));
     } else if (recordedStatistics != null) {
-      recordedStatistics.recordTerm(toKey(term), new TermCounts(docFreq, totalTermFreq));
+      long occurrenceCount =
+          countsLivePostings
+              ? LivePostings.countOccurrences(getIndexReader(), term)
+              : totalTermFreq;
+      recordedStatistics.recordTerm(toKey(term), new TermCounts(docFreq, occurrenceCount));
     }
     TermCounts counts =
         globalStatistics == null ? null : globalStatistics.findCounts(toKey(term), clauseId);
@@ -129,13 +140,19 @@ sealed class StatisticsSearcher extends IndexSearcher
           counts.sumDocFreq());
     }
     CollectionStatistics local = super.collectionStatistics(field);
-    if (recordedStatistics != null && local != null) {
+    if (recordedStatistics != null
+        && local != null
+        && !recordedStatistics.fields().containsKey(field)) {
+      long postingCount =
+          countsLivePostings
+              ? LivePostings.countPostings(getIndexReader(), field)
+              : local.sumDocFreq();
       recordedStatistics
           .fields()
           .put(
               field,
               new FieldCounts(
-                  local.maxDoc(), local.docCount(), local.sumTotalTermFreq(), local.sumDocFreq()));
+                  local.maxDoc(), local.docCount(), local.sumTotalTermFreq(), postingCount));
     }
     return local;
   }

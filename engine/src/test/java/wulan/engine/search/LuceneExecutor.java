@@ -25,10 +25,17 @@ import org.apache.lucene.util.Bits;
 import wulan.api.search.Hits;
 import wulan.api.search.SearchBody;
 import wulan.engine.aggregation.Aggregator;
+import wulan.engine.aggregation.DocumentBatch;
 import wulan.engine.aggregation.Segment;
 import wulan.engine.column.SearchShard;
+import wulan.engine.index.SegmentReader;
 import wulan.engine.query.BlendedTerm;
+import wulan.engine.query.KnnQuery;
 import wulan.engine.store.ShardSnapshot;
+import wulan.engine.vector.Neighbor;
+import wulan.engine.vector.NeighborRequest;
+import wulan.engine.vector.NeighborsQuery;
+import wulan.engine.vector.VectorColumn;
 import wulan.engineapi.search.NodeSearcher.Shard;
 
 /**
@@ -59,9 +66,16 @@ final class LuceneExecutor implements SearchExecutor {
 
   private final CompiledSearch search;
   private final SearchBody body;
+  private final int batchSize;
   private boolean terminatedEarly;
 
   LuceneExecutor(CompiledSearch search) {
+    this(search, DocumentBatch.TARGET_SIZE);
+  }
+
+  /** The aggregations get at most {@code batchSize} matches at a time. */
+  LuceneExecutor(CompiledSearch search, int batchSize) {
+    this.batchSize = batchSize;
     this.search = search;
     body = search.job().body();
   }
@@ -85,8 +99,12 @@ final class LuceneExecutor implements SearchExecutor {
                   () -> createSearcher(snapshot),
                   leaf,
                   SearchShard.getShard(snapshot)));
+          int matchCount = 0;
           for (Match match : listMatches(snapshot, leaf, query, endSeqNo)) {
             aggregator.collectScores(new int[] {match.doc()}, new float[] {match.score()}, 1);
+            if (++matchCount % batchSize == 0) {
+              aggregator.flushBatch();
+            }
           }
         }
         collectMatches(
@@ -120,9 +138,15 @@ final class LuceneExecutor implements SearchExecutor {
   /** Returns a searcher with the search's statistics that leaves every clause to Lucene. */
   private IndexSearcher createSearcher(ShardSnapshot snapshot) {
     IndexSearcher statistics = search.createSearcher(snapshot);
-    class ReferenceSearcher extends IndexSearcher implements BlendedTerm.StatisticsSource {
+    class ReferenceSearcher extends IndexSearcher
+        implements BlendedTerm.StatisticsSource, KnnQuery.Evaluator {
       ReferenceSearcher() {
         super(snapshot.getReader());
+      }
+
+      @Override
+      public Query findNeighbors(KnnQuery query) throws IOException {
+        return scoreAllVectors(snapshot, query);
       }
 
       @Override
@@ -147,8 +171,36 @@ final class LuceneExecutor implements SearchExecutor {
       }
     }
     IndexSearcher searcher = new ReferenceSearcher();
+    searcher.setSimilarity(search.schema().getSimilarities());
     searcher.setQueryCache(null);
     return searcher;
+  }
+
+  private Query scoreAllVectors(ShardSnapshot snapshot, KnnQuery query) throws IOException {
+    NeighborRequest request = query.getRequest();
+    float[] vector = new float[request.format().dimension()];
+    List<Neighbor> neighbors = new ArrayList<>();
+    for (LeafReaderContext leaf : snapshot.getReader().leaves()) {
+      VectorColumn column = SegmentReader.getIndex(leaf).findVectors(request.field());
+      for (Match match : listMatches(snapshot, leaf, query.getFilter(), Long.MAX_VALUE)) {
+        if (column != null && column.findRow(match.doc()) != VectorColumn.NO_ROW) {
+          column.readVector(column.findRow(match.doc()), vector);
+          neighbors.add(
+              new Neighbor(
+                  request.scorer().computeScore(vector),
+                  0,
+                  match.seqNo(),
+                  leaf.docBase + match.doc()));
+        }
+      }
+    }
+    return new NeighborsQuery(
+        request.field(),
+        neighbors.stream()
+            .filter(neighbor -> neighbor.score() >= request.minScore())
+            .sorted()
+            .limit(request.limit())
+            .toList());
   }
 
   private Query addPostFilter(Query query) {

@@ -43,6 +43,7 @@ final class SearchedGroup {
 
   private final LuceneStoreProvider provider;
   private final LuceneNodeSearcher searcher;
+  private final Settings settings;
   private final ShardStore[] stores;
   private final long[] nextSeqNos;
   private volatile IndexMetadata index;
@@ -50,6 +51,13 @@ final class SearchedGroup {
 
   SearchedGroup(LuceneStoreProvider provider, IndexSchemas schemas, int shardCount)
       throws IOException {
+    this(provider, schemas, shardCount, Settings.EMPTY);
+  }
+
+  SearchedGroup(
+      LuceneStoreProvider provider, IndexSchemas schemas, int shardCount, Settings settings)
+      throws IOException {
+    this.settings = settings;
     this.provider = provider;
     searcher = new LuceneNodeSearcher(provider, schemas);
     stores = new ShardStore[shardCount];
@@ -62,13 +70,7 @@ final class SearchedGroup {
 
   private IndexMetadata createIndex(Mapping mapping) {
     return new IndexMetadata(
-        new IndexUuid(1),
-        "listings",
-        stores.length,
-        0,
-        new Settings(new TreeMap<>()),
-        mapping,
-        new TreeMap<>());
+        new IndexUuid(1), "listings", stores.length, 0, settings, mapping, new TreeMap<>());
   }
 
   private static Mapping patchMapping(Mapping mapping, String properties) {
@@ -189,8 +191,7 @@ final class SearchedGroup {
     return actual.hits().hits();
   }
 
-  private static PartialResult resolveDocs(PartialResult result, List<Shard> shards)
-      throws IOException {
+  static PartialResult resolveDocs(PartialResult result, List<Shard> shards) throws IOException {
     return result.withHits(IndexFetch.resolveDocs(shards, result.hits().hits(), new Prefetcher()));
   }
 

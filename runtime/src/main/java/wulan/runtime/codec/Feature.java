@@ -15,6 +15,9 @@ public enum Feature {
   /** No sector of a segment file has both a part of the index and a record. */
   ALIGNED_RECORDS(5),
 
+  /** The {@code cardinality} aggregation gives a double the hash of an equal long. */
+  INTEGRAL_DOUBLE_HASHES(5),
+
   /** The state records the version at which each alias last changed. */
   ALIAS_VERSIONS(3),
 

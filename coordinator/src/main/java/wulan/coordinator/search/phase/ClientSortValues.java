@@ -61,16 +61,22 @@ public record ClientSortValues(List<SortKey> sort, boolean hasMixedTypes, int se
         : 0;
   }
 
-  /** Returns a name of the set of numbers that a field holds, or null if it is no number. */
-  private static @Nullable String findValueType(Mapping mapping, @Nullable String path) {
+  /** Returns the field at {@code path}, or the target of an alias. */
+  static @Nullable FieldMapping findField(Mapping mapping, @Nullable String path) {
     FieldMapping field = path == null ? null : mapping.getField(path);
+    return field != null && field.type() == FieldType.ALIAS
+        ? findField(mapping, field.findString("path"))
+        : field;
+  }
+
+  /** Returns a name of the set of numbers that a field holds, or null if it is no number. */
+  private static @Nullable String findValueType(Mapping mapping, String path) {
+    FieldMapping field = findField(mapping, path);
     if (field == null) {
       return null;
     }
     FieldType type = field.type();
-    if (type == FieldType.ALIAS) {
-      return findValueType(mapping, field.findString("path"));
-    } else if (type.isFloatingPoint()) {
+    if (type.isFloatingPoint()) {
       return type.getTypeName() + "/" + field.findParameter("scaling_factor");
     }
     return type.hasSortableLongs() ? FieldType.LONG.getTypeName() : null;

@@ -95,7 +95,9 @@ public final class SearchExecution {
     if (caller != null && caller.profiled()) {
       task.getTrace().enableProfile();
     }
-    ShardSearchRequest shardRequest = new ShardSearchRequest(request.body(), nowMillis, null);
+    ShardSearchRequest shardRequest =
+        new ShardSearchRequest(SortWidening.widenKeys(request.body(), targets), nowMillis, null)
+            .withFormatVersion(services.lane().network().getFormatVersion());
     new SearchExecution(services, pinner, task, targets, request, shardRequest, false, callback)
         .startAttempt();
   }
@@ -112,7 +114,7 @@ public final class SearchExecution {
             parent.task,
             parent.targets.withShards(parent.getRemainingShards()),
             new SearchRequest(parent.request.scope(), body, timeoutNanos, false, false),
-            parent.shardRequest.withBody(body),
+            parent.shardRequest.withBody(SortWidening.widenKeys(body, parent.targets)),
             true,
             callback)
         .startAttempt();

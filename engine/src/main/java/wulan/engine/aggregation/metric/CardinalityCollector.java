@@ -9,6 +9,7 @@ import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.AggregationType;
 import wulan.api.aggregation.DistinctCounter;
 import wulan.api.aggregation.ValueFormat;
+import wulan.api.search.ValueOrder;
 import wulan.engine.aggregation.AggregationContext;
 import wulan.engine.aggregation.source.ValueReader;
 import wulan.engine.aggregation.terms.OrdinalCounts;
@@ -63,16 +64,22 @@ public final class CardinalityCollector extends MetricCollector<DistinctCounter>
     long oldSize = counter.getSizeInBytes();
     boolean convertsToDouble = reader.format.kind() == ValueFormat.Kind.DOUBLE;
     for (int i = start; i < end; i++) {
-      long value =
-          convertsToDouble
-              ? NumericUtils.doubleToSortableLong(reader.toDouble(values[i]))
-              : values[i];
+      long value = convertsToDouble ? encodeDouble(reader.toDouble(values[i])) : values[i];
       counter.addHash(DistinctCounter.hashLong(value));
     }
     if (counter.getSizeInBytes() > oldSize) {
       // The result holds a copy.
       context.reserveBytes(2 * (counter.getSizeInBytes() - oldSize));
     }
+  }
+
+  private long encodeDouble(double value) {
+    long bits = NumericUtils.doubleToSortableLong(value);
+    if (!context.hashesIntegralDoubles) {
+      return bits;
+    }
+    // The bits of a fraction are mixed, because they can equal another value of the field.
+    return ValueOrder.isLong(value) ? (long) value : DistinctCounter.hashLong(bits);
   }
 
   @Override

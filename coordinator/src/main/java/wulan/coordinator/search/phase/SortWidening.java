@@ -1,0 +1,64 @@
+package wulan.coordinator.search.phase;
+
+import org.jspecify.annotations.Nullable;
+import wulan.api.search.SearchBody;
+import wulan.api.search.SortKey;
+import wulan.coordinator.search.routing.SearchTargets;
+import wulan.state.mapping.FieldMapping;
+import wulan.state.mapping.FieldType;
+import wulan.state.mapping.Mapping;
+
+/**
+ * A document without a value sorts by the extreme of its index's type. That of a 32-bit integer is
+ * an ordinary value in an index with a wider type, so a search of both converts all values to one
+ * type.
+ */
+final class SortWidening {
+  private SortWidening() {}
+
+  static SearchBody widenKeys(SearchBody body, SearchTargets targets) {
+    return targets.indices().size() < 2 || body.hits().sort().isEmpty()
+        ? body
+        : body.withSort(body.hits().sort().stream().map(key -> widenKey(key, targets)).toList());
+  }
+
+  private static SortKey widenKey(SortKey key, SearchTargets targets) {
+    if (key instanceof SortKey.Nested nested) {
+      return new SortKey.Nested(widenKey(nested.key(), targets), nested.path(), nested.filter());
+    }
+    if (!(key instanceof SortKey.Field field) || field.numericType() != null) {
+      return key;
+    }
+    boolean hasIntegers = false;
+    boolean hasLongs = false;
+    boolean hasFloats = false;
+    for (SearchTargets.Index index : targets.indices()) {
+      FieldType type = findType(index.metadata().mapping(), field);
+      if (type == null || !type.hasSortableLongs()) {
+        return key;
+      }
+      boolean isLong = type == FieldType.LONG || type == FieldType.DATE;
+      hasLongs |= isLong;
+      hasFloats |= type.isFloatingPoint();
+      hasIntegers |= !isLong && !type.isFloatingPoint();
+    }
+    // Neither type holds all longs and all floats.
+    return !hasIntegers || hasLongs == hasFloats
+        ? key
+        : new SortKey.Field(
+            field.field(),
+            field.descending(),
+            field.mode(),
+            field.missing(),
+            field.unmappedType(),
+            hasFloats ? "double" : "long");
+  }
+
+  private static @Nullable FieldType findType(Mapping mapping, SortKey.Field key) {
+    FieldMapping field = ClientSortValues.findField(mapping, key.field());
+    if (field != null) {
+      return field.type();
+    }
+    return key.unmappedType() == null ? null : FieldType.findByName(key.unmappedType());
+  }
+}

@@ -1,0 +1,98 @@
+package wulan.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Searches of indices that give one field different types. */
+class SeveralIndicesTest {
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new TestCluster(directory, 2);
+    createIndex("integer", "7", "null");
+    createIndex("long", "7", "3000000000");
+    createIndex("double", "7", "7.5", "3000000000");
+    createIndex("float", "7", "7.5");
+    createIndex("keyword", "7");
+    createIndex("date", "null", "null");
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  private static void createIndex(String type, String... values) {
+    cluster.sendExpecting(
+        200,
+        "PUT",
+        "/" + type,
+        "{'settings': {'number_of_shards': 1}, 'mappings': {'properties': {'n': {'type': '%s'}}}}"
+            .formatted(type));
+    for (String value : values) {
+      cluster.sendExpecting(201, "POST", "/" + type + "/_doc?refresh", "{'n': " + value + "}");
+    }
+  }
+
+  @Test
+  void collapsesEqualNumbersIntoOneGroup() {
+    assertThat(searchIndices("long,double,float", "{'collapse': {'field': 'n'}}").at("/hits/hits"))
+        .hasSize(3);
+    assertThat(
+            cluster
+                .sendExpecting(400, "POST", "/long,keyword/_search", "{'collapse': {'field': 'n'}}")
+                .toString())
+        .contains("numeric in one index and a keyword in another");
+  }
+
+  @Test
+  void countsEqualNumbersOnce() {
+    JsonNode response =
+        searchIndices(
+            "integer,long,double,float", "{'aggs': {'a': {'cardinality': {'field': 'n'}}}}");
+
+    assertThat(response.at("/aggregations/a/value").asInt()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'integer,long', 4", "'integer,double', 5"})
+  void sortsAMissingIntegerAfterEveryWiderValue(String indices, int hitCount) {
+    JsonNode hits = searchIndices(indices, "{'sort': ['n']}").at("/hits/hits");
+    JsonNode nextHits =
+        searchIndices(
+                indices,
+                "{'sort': ['n'], 'search_after': %s}".formatted(hits.get(hitCount - 2).get("sort")))
+            .at("/hits/hits");
+
+    assertThat(hits.get(hitCount - 1).at("/_source/n").isNull()).isTrue();
+    assertThat(nextHits).containsExactly(hits.get(hitCount - 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"asc", "desc"})
+  void acceptsTheSortValueOfAMissingDateAsADouble(String order) {
+    String sort =
+        "'sort': [{'n': {'numeric_type': 'double', 'order': '%s'}}, '_id']".formatted(order);
+    JsonNode hits = searchIndices("date", "{" + sort + "}").at("/hits/hits");
+
+    assertThat(
+            searchIndices("date", "{%s, 'search_after': %s}".formatted(sort, hits.at("/0/sort")))
+                .at("/hits/hits"))
+        .containsExactly(hits.get(1));
+  }
+
+  private static JsonNode searchIndices(String indices, String body) {
+    return cluster.sendExpecting(200, "POST", "/" + indices + "/_search", body);
+  }
+}
