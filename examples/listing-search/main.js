@@ -13,9 +13,12 @@ const text = positionals.join(" ") || "samsnug";
 const client = new Client({ node: values.url });
 
 await createIndex(client, LISTINGS);
-const { hits, categories, prices } = await searchListings(client, { text });
+const { hits, categories, prices, isPartial } = await searchListings(client, { text });
 console.log(`Results for ${JSON.stringify(text)}:`);
 console.table(hits);
+if (isPartial) {
+  console.log("Some listings are unavailable, so these results are incomplete.");
+}
 console.log("Categories:", categories);
 console.log("Prices:", prices);
 console.log(

@@ -98,6 +98,8 @@ export async function searchListings(client, { text, category, near, pageSize = 
   // @ts-expect-error: the client's type of a terms aggregation lacks `field`.
   const { body } = await client.search({
     index: INDEX,
+    // A buyer prefers some listings to an error, so the page reports a missing shard itself.
+    allow_partial_search_results: true,
     // With this few listings, the term statistics of the shards differ too much to compare scores.
     search_type: "dfs_query_then_fetch",
     body: {
@@ -159,6 +161,7 @@ export async function searchListings(client, { text, category, near, pageSize = 
     })),
     categories: readFacet(body.aggregations?.categories),
     prices: readFacet(body.aggregations?.prices),
+    isPartial: body._shards.failed > 0 || body.timed_out,
     nextCursor: sortValues && { timeMillis, sortValues },
   };
 }

@@ -115,9 +115,11 @@ class ProcessFaultTest extends FaultScenario {
                 .path("allocate_explanation")
                 .asText())
         .contains(lastInSync.getFirst().name());
+    assertThat(session.sendGet("/listings/_search").json().at("/error/_shards/failed").asInt())
+        .isPositive();
     assertThat(
             session
-                .sendGet("/listings/_search")
+                .sendGet("/listings/_search?allow_partial_search_results=true")
                 .json()
                 .at("/_shards/failures")
                 .findValuesAsText("shard"))

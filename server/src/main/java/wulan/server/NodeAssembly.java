@@ -2,6 +2,7 @@ package wulan.server;
 
 import static java.util.Objects.requireNonNull;
 
+import wulan.rest.http.LeaseGate;
 import java.io.Closeable;
 import java.io.IOException;
 import org.apache.lucene.search.IndexSearcher;
@@ -223,7 +224,7 @@ final class NodeAssembly implements Closeable {
         router, adminContext, searches, services.getSnapshotService().getClient());
     StatusPageRoutes.registerRoutes(router, adminContext);
     SearchRoutes.registerRoutes(
-        documentRouter, runtime, searches, services.getDocumentCoordinator());
+        documentRouter.withLeaseGate(LeaseGate.createForSearches(view)), runtime, searches, services.getDocumentCoordinator());
     AnalyzeHandler.registerRoutes(router, runtime, view, new SchemaTextAnalyzer(schemas));
     if (options.securityDirectory != null) {
       new CredentialRoutes(view, masterClient, runtime.getScheduler(Lane.Kind.DATA))

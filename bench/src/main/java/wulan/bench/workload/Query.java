@@ -39,14 +39,15 @@ public record Query(OperationKind kind, int index, List<Filter> filters, Sort so
     return filters.stream().allMatch(filter -> filter.mustMatch(listing));
   }
 
+  /** The search allows partial results, because the generator checks and counts them. */
   public HttpCall createCall(Dataset dataset, boolean hasExactTotal) {
     String parameters =
         dataset.listingBytes() == 0 || dataset.fetchesDetails()
             ? ""
-            : "?_source_excludes=" + ListingDetails.FIELD;
+            : "&_source_excludes=" + ListingDetails.FIELD;
     return HttpCall.createCall(
         "POST",
-        "/" + dataset.getIndexName(index) + "/_search" + parameters,
+        "/" + dataset.getIndexName(index) + "/_search?allow_partial_search_results=true" + parameters,
         formatJson(hasExactTotal));
   }
 

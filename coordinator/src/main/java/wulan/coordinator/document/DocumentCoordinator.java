@@ -39,7 +39,7 @@ import wulan.state.node.NodeInfo;
  */
 public final class DocumentCoordinator {
   private static final long DEFAULT_MAX_IN_FLIGHT_BYTES = 256L << 20;
-  private static final long READ_TIMEOUT_NANOS = Nanos.ofSeconds(15);
+  public static final long READ_TIMEOUT_NANOS = Nanos.ofSeconds(15);
 
   /** A request of several items with this many items or bytes of sources is an import. */
   public static final int MIN_IMPORT_ITEM_COUNT = 64;

@@ -177,9 +177,15 @@ public final class SearchCoordinator {
     return lane.scheduler();
   }
 
-  /** Returns the default of {@link SearchRequest#allowPartialResults} for clients' searches. */
-  public boolean allowsPartialResultsByDefault() {
-    return ClusterSettings.DEFAULT_ALLOW_PARTIAL_RESULTS.getValue(clusterView.view().getState());
+  /**
+   * Returns the stored default of {@link SearchRequest#allowPartialResults} for clients' searches,
+   * or null if the cluster has stored none. The caller has waited for the state lease.
+   */
+  public @Nullable Boolean findPartialResultsSetting() {
+    ClusterState state = clusterView.view().getState();
+    return ClusterSettings.DEFAULT_ALLOW_PARTIAL_RESULTS.isSet(state)
+        ? ClusterSettings.DEFAULT_ALLOW_PARTIAL_RESULTS.getValue(state)
+        : null;
   }
 
   /** Throws a 429 if a search of {@code indexExpression} is not worth parsing now. */

@@ -14,6 +14,9 @@ import wulan.runtime.network.Rpc;
 
 /** The failures of the search path. */
 public final class SearchFailures {
+  /** Starts the names of the details that count the shards of a failed search. */
+  public static final String SHARD_COUNT_PREFIX = "_shards.";
+
   private static final String TIMEOUT = "timeout_exception";
   private static final String NO_COPY = "no_shard_available_action_exception";
 
@@ -87,7 +90,7 @@ public final class SearchFailures {
    * config/node.options excludes this method and {@link #createSearchFailure} from compilation.
    */
   public static void checkFailures(
-      List<ShardFailure> failures, int shardCount, boolean allowPartialResults) {
+      List<ShardFailure> failures, int shardCount, SearchRequest request) {
     boolean allTimedOut = true;
     boolean rejected = false;
     for (ShardFailure failure : failures) {
@@ -99,8 +102,9 @@ public final class SearchFailures {
       rejected |= failure.reason().getKind() == FailureKind.REJECTED;
     }
     boolean allShardsFailed = failures.size() == shardCount && !allTimedOut;
+    boolean isAllowed = request.allowPartialResults() || (allTimedOut && request.allowTimeout());
     // A client can retry a rejection, which serves it better than a partial result.
-    if (allShardsFailed || rejected || !allowPartialResults) {
+    if (allShardsFailed || rejected || !isAllowed) {
       throw createSearchFailure(failures, shardCount);
     }
   }
@@ -127,9 +131,15 @@ public final class SearchFailures {
                 + "]["
                 + first.shard()
                 + "]";
-    return first
-        .reason()
-        .wrapFailure("search_phase_execution_exception", reason, Map.of("phase", "query"))
-        .toException();
+    Failure failure =
+        first.reason().wrapFailure("search_phase_execution_exception", reason, Map.of("phase", "query"));
+    if (failure.status() >= 500) {
+      failure =
+          failure
+              .withDetail(SHARD_COUNT_PREFIX + "total", Integer.toString(shardCount))
+              .withDetail(SHARD_COUNT_PREFIX + "successful", Integer.toString(shardCount - failures.size()))
+              .withDetail(SHARD_COUNT_PREFIX + "failed", Integer.toString(failures.size()));
+    }
+    return failure.toException();
   }
 }

@@ -19,6 +19,8 @@ import wulan.runtime.codec.Since;
  * @param source the client's JSON, for the slow-query log and the choice of copies; null for a
  *     search that a node derives
  * @param caller null for a search that no client has sent
+ * @param allowTimeout whether a timeout is reported in the response even without {@code
+ *     allowPartialResults}
  */
 public record SearchRequest(
     SearchScope scope,
@@ -27,7 +29,8 @@ public record SearchRequest(
     boolean allowPartialResults,
     boolean useGlobalStatistics,
     @Nullable JsonNode source,
-    @Since(value = 4, droppable = true) @Nullable SearchCaller caller) {
+    @Since(value = 4, droppable = true) @Nullable SearchCaller caller,
+@Since(value = 5, droppable = true) boolean allowTimeout) {
   public static final long DEFAULT_TIMEOUT_NANOS = Nanos.ofSeconds(120);
 
   public SearchRequest(
@@ -36,7 +39,7 @@ public record SearchRequest(
       long timeoutNanos,
       boolean allowPartialResults,
       boolean useGlobalStatistics) {
-    this(scope, body, timeoutNanos, allowPartialResults, useGlobalStatistics, null, null);
+    this(scope, body, timeoutNanos, allowPartialResults, useGlobalStatistics, null, null, false);
   }
 
   /** Returns the timeout of a client's search that names none. */
@@ -53,11 +56,11 @@ public record SearchRequest(
 
   public SearchRequest withoutSource() {
     return new SearchRequest(
-        scope, body, timeoutNanos, allowPartialResults, useGlobalStatistics, null, caller);
+        scope, body, timeoutNanos, allowPartialResults, useGlobalStatistics, null, caller, allowTimeout);
   }
 
   public SearchRequest withBody(SearchBody newBody) {
     return new SearchRequest(
-        scope, newBody, timeoutNanos, allowPartialResults, useGlobalStatistics, source, caller);
+        scope, newBody, timeoutNanos, allowPartialResults, useGlobalStatistics, source, caller, allowTimeout);
   }
 }

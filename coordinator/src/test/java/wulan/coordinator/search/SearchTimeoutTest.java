@@ -61,6 +61,19 @@ class SearchTimeoutTest {
         .isEqualTo(cluster.listExpectedIds(List.of(), 0, 20));
   }
 
+  @Test
+  void reportsItsOwnTimeoutButNoUnassignedShardWithoutPartialResults() {
+    SearchRequest page = createPageRequest(5);
+    SearchRequest request =
+        new SearchRequest(page.scope(), page.body(), Nanos.ofSeconds(1), false, false, null, null, true);
+    cluster.listHolders(0).forEach(node -> node.machine.setPaused(true));
+    assertThat(cluster.getClientNode().searchShards(request).timedOut()).isTrue();
+
+    cluster.unassignShard(2);
+    assertThatThrownBy(() -> cluster.getClientNode().searchShards(request))
+        .hasMessageContaining("Partial shards failure");
+  }
+
   private SearchResponse searchGroups(boolean allowPartialResults) {
     cluster.nodes.forEach(node -> node.searchNanos = Nanos.ofMillis(40));
     SearchRequest page = createPageRequest(1);

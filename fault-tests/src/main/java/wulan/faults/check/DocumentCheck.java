@@ -60,6 +60,9 @@ final class DocumentCheck {
     history.selectEvents(Search.class).stream()
         .filter(search -> search.call().status() == 200)
         .forEach(this::checkSearch);
+    history.selectEvents(Search.class).stream()
+        .filter(search -> search.call().status() != 200 && search.shards().total() > 0)
+        .forEach(this::checkFailedSearch);
     history.selectEvents(CopyScan.class).forEach(this::checkScan);
     compareCopies();
   }
@@ -127,6 +130,17 @@ final class DocumentCheck {
     }
   }
 
+  private void checkFailedSearch(Search search) {
+    ShardCounts shards = search.shards();
+    if (shards.total() != shards.expectedTotal()
+        || shards.failed() == 0
+        || shards.successful() + shards.failed() != shards.total()) {
+      violations.add(
+          Violation.createViolation(
+              Rule.SHARD_ACCOUNTING, "error._shards does not account for every shard", search));
+    }
+  }
+
   private void checkSearch(Search search) {
     ShardCounts shards = search.shards();
     // A shard that fails in the second round of a terms aggregation keeps its hits.
@@ -144,6 +158,11 @@ final class DocumentCheck {
       violations.add(
           Violation.createViolation(
               Rule.SHARD_ACCOUNTING, "_shards does not account for every shard", search));
+    }
+    if (search.requiresAllShards() && !search.succeeded()) {
+      violations.add(
+          Violation.createViolation(
+              Rule.SHARD_ACCOUNTING, "a search that allows no partial results lacks a shard", search));
     }
     Map<Key, Document> hits = indexByKey(search.hits());
     if (hits.size() != search.hits().size()

@@ -128,6 +128,7 @@ public sealed interface Event {
    * @param facets null unless the request had aggregations
    * @param kind null in a history that an earlier release has stored
    * @param pages one for each page of a scroll or a point in time; otherwise empty
+   * @param requiresAllShards whether the request has not allowed partial results
    */
   record Search(
       Call call,
@@ -139,7 +140,8 @@ public sealed interface Event {
       @JsonSetter(nulls = Nulls.AS_EMPTY) List<Double> sortValues,
       @Nullable Facets facets,
       @Nullable SearchKind kind,
-      @JsonSetter(nulls = Nulls.AS_EMPTY) List<PageStatus> pages)
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<PageStatus> pages,
+boolean requiresAllShards)
       implements Event {
     public static final double MISSING_SORT_VALUE = -1;
 

@@ -48,6 +48,9 @@ final class IndexClient {
   private final boolean liveReindex;
   private final Sources sources;
 
+  /** Every second search allows partial results, and the others use the default. */
+  private long searchCount;
+
   IndexClient(HttpSession session, WorkloadOptions options) {
     this.session = session;
     this.indexPath = "/" + options.indexName;
@@ -163,10 +166,11 @@ final class IndexClient {
       String filter,
       boolean hasScoringClause,
       boolean hasAggregations) {
+    boolean allowsPartialResults = searchCount++ % 2 == 0;
     Response response =
         session.sendRequest(
             "POST",
-            indexPath + "/_search",
+            indexPath + "/_search" + (allowsPartialResults ? "?allow_partial_search_results=true" : ""),
             """
         {"size": 100, "version": true, "seq_no_primary_term": true,
          "query": {"bool": {"filter": %s%s}}%s%s}"""
@@ -175,7 +179,7 @@ final class IndexClient {
                     hasScoringClause ? ", \"must\": {\"match\": {\"title\": \"motor\"}}" : "",
                     kind == SearchKind.SCORED ? "" : ", \"sort\": [{\"write_id\": \"desc\"}]",
                     hasAggregations ? ", \"aggs\": " + AGGREGATIONS : ""));
-    recordSearch(kind, group, response.call(), List.of(response));
+    recordSearch(kind, group, response.call(), List.of(response), !allowsPartialResults);
   }
 
   /**
@@ -196,7 +200,7 @@ final class IndexClient {
       String body = "{\"scroll_id\": " + page.json().path("_scroll_id") + "}";
       pages.add(page);
       if (page.json().at("/hits/hits").isEmpty()) {
-        recordSearch(SearchKind.SCROLL, group, first.call(), pages);
+        recordSearch(SearchKind.SCROLL, group, first.call(), pages, true);
         session.sendRequest("DELETE", "/_search/scroll", body);
         return;
       }
@@ -234,7 +238,7 @@ final class IndexClient {
       pages.add(page);
       JsonNode hits = page.json().at("/hits/hits");
       if (hits.isEmpty()) {
-        recordSearch(SearchKind.POINT_IN_TIME, group, creation.call(), pages);
+        recordSearch(SearchKind.POINT_IN_TIME, group, creation.call(), pages, true);
         session.sendRequest("DELETE", "/_search/point_in_time", "{\"pit_id\": [" + id + "]}");
         return;
       }
@@ -245,11 +249,11 @@ final class IndexClient {
   /** A fault may end a point in time, but not with a 400 or a 500. */
   private void recordContextDefect(int group, Response failure) {
     if (failure.call().status() == 400 || failure.call().status() == 500) {
-      recordSearch(SearchKind.POINT_IN_TIME, group, failure.call(), List.of(failure));
+      recordSearch(SearchKind.POINT_IN_TIME, group, failure.call(), List.of(failure), true);
     }
   }
 
-  private void recordSearch(SearchKind kind, int group, Call call, List<Response> pages) {
+  private void recordSearch(SearchKind kind, int group, Call call, List<Response> pages, boolean requiresAllShards) {
     Response response = pages.getFirst();
     String sortValuePointer = kind.isSortedByWriteId() ? "/sort/0" : "/_score";
     session.recording.addEvent(
@@ -267,7 +271,8 @@ final class IndexClient {
                 .toList(),
             parseFacets(response.json().path("aggregations")),
             kind,
-            kind.isPaged() ? pages.stream().map(this::parsePageStatus).toList() : List.of()));
+            kind.isPaged() ? pages.stream().map(this::parsePageStatus).toList() : List.of(),
+requiresAllShards));
   }
 
   private PageStatus parsePageStatus(Response page) {
@@ -275,7 +280,7 @@ final class IndexClient {
   }
 
   private ShardCounts parseShardCounts(Response response) {
-    JsonNode shards = response.json().path("_shards");
+    JsonNode shards = response.json().at(response.isOk() ? "/_shards" : "/error/_shards");
     return new ShardCounts(
         shardCount,
         shards.path("total").asInt(),

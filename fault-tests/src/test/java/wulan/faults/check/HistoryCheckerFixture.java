@@ -105,7 +105,7 @@ abstract class HistoryCheckerFixture {
         List.of(),
         null,
         SearchKind.SCORED,
-        List.of());
+        List.of(), false);
   }
 
   static CopyScan createScan(String nodeName, Document... documents) {

@@ -40,6 +40,24 @@ import wulan.faults.history.History;
 /** As {@link HistoryCheckerTest}, for the rules about searches. */
 class SearchHistoryCheckerTest extends HistoryCheckerFixture {
   @Test
+  void detectsAPartialResultThatTheSearchHasNotAllowed() {
+    ShardCounts partial = new ShardCounts(2, 2, 1, 1, Set.of(0));
+    assertValid(createSearch(2, partial));
+    assertViolates(
+        Rule.SHARD_ACCOUNTING,
+        new Search(
+            createCall(2, 200), KEY.group(), partial, false, 0, List.of(), List.of(), null, SearchKind.SCORED, List.of(), true));
+  }
+
+  @Test
+  void detectsAnErrorThatMiscountsItsShards() {
+    assertViolates(
+        Rule.SHARD_ACCOUNTING,
+        new Search(
+            createCall(2, 503), KEY.group(), new ShardCounts(2, 2, 2, 0, Set.of()), false, 0, List.of(), List.of(), null, SearchKind.SCORED, List.of(), true));
+  }
+
+  @Test
   void detectsFacetsThatDisagreeWithTheHits() {
     List<Document> hits = List.of(createDocument(101, 1));
     assertValid(
@@ -54,7 +72,7 @@ class SearchHistoryCheckerTest extends HistoryCheckerFixture {
             List.of(),
             new Facets(1, 101),
             SearchKind.SCORED,
-            List.of()));
+            List.of(), false));
     assertViolates(
         Rule.WRONG_CONTENT,
         FIRST,
@@ -68,7 +86,7 @@ class SearchHistoryCheckerTest extends HistoryCheckerFixture {
             List.of(),
             new Facets(2, 101),
             SearchKind.SCORED,
-            List.of()));
+            List.of(), false));
   }
 
   @ParameterizedTest
@@ -265,7 +283,7 @@ class SearchHistoryCheckerTest extends HistoryCheckerFixture {
             List.of(),
             null,
             SearchKind.SCORED,
-            List.of()));
+            List.of(), false));
     assertViolates(
         Rule.WRONG_CONTENT,
         new Search(
@@ -278,7 +296,7 @@ class SearchHistoryCheckerTest extends HistoryCheckerFixture {
             List.of(),
             null,
             SearchKind.SCORED,
-            List.of()));
+            List.of(), false));
   }
 
   @Test
@@ -319,6 +337,6 @@ class SearchHistoryCheckerTest extends HistoryCheckerFixture {
         sortValues,
         null,
         kind,
-        List.of(pages));
+        List.of(pages), false);
   }
 }

@@ -1,5 +1,6 @@
 package wulan.rest.document;
 
+import wulan.rest.http.LeaseGate;
 import wulan.coordinator.document.DocumentCoordinator;
 import wulan.coordinator.document.RefreshedReader;
 import wulan.coordinator.document.StoredFieldExtractor;
@@ -22,36 +23,38 @@ public final class DocumentRoutes {
       SearchCoordinator searchCoordinator,
       StoredFieldExtractor extractor,
       TermVectorAnalyzer analyzer) {
+    RestRouter writes = router.withLeaseGate(LeaseGate.createForWrites(clusterView));
     WriteHandler indexHandler = new WriteHandler(coordinator, "index");
-    router.registerRoute("PUT,POST", Access.WRITE, indexHandler, "/{index}/_doc/{id}");
-    router.registerRoute("POST", Access.WRITE, indexHandler, "/{index}/_doc");
-    router.registerRoute(
+    writes.registerRoute("PUT,POST", Access.WRITE, indexHandler, "/{index}/_doc/{id}");
+    writes.registerRoute("POST", Access.WRITE, indexHandler, "/{index}/_doc");
+    writes.registerRoute(
         "PUT,POST", Access.WRITE, new WriteHandler(coordinator, "create"), "/{index}/_create/{id}");
-    router.registerRoute(
+    writes.registerRoute(
         "POST", Access.WRITE, new WriteHandler(coordinator, "update"), "/{index}/_update/{id}");
-    router.registerRoute(
+    writes.registerRoute(
         "DELETE", Access.WRITE, new WriteHandler(coordinator, "delete"), "/{index}/_doc/{id}");
-    router.registerRoute(
+    writes.registerRoute(
         "PUT,POST", null, new BulkHandler(coordinator), "/_bulk", "/{index}/_bulk");
 
+    RestRouter reads = router.withLeaseGate(LeaseGate.createForReads(clusterView));
     DocumentReader reader =
         new DocumentReader(
             coordinator, new RefreshedReader(runtime, clusterView, searchCoordinator));
-    router.registerRoute(
+    reads.registerRoute(
         "GET,HEAD", Access.READ, new GetHandler(reader, extractor, false), "/{index}/_doc/{id}");
-    router.registerRoute(
+    reads.registerRoute(
         "GET,HEAD", Access.READ, new GetHandler(reader, extractor, true), "/{index}/_source/{id}");
-    router.registerRoute(
+    reads.registerRoute(
         "GET,POST", null, new MultiGetHandler(reader, extractor), "/_mget", "/{index}/_mget");
     TermVectorsHandler vectors =
         new TermVectorsHandler(runtime, clusterView, reader, searchCoordinator, analyzer);
-    router.registerRoute(
+    reads.registerRoute(
         "GET,POST",
         Access.READ,
         vectors::prepareSingle,
         "/{index}/_termvectors",
         "/{index}/_termvectors/{id}");
-    router.registerRoute(
+    reads.registerRoute(
         "GET,POST", null, vectors::prepareMultiple, "/_mtermvectors", "/{index}/_mtermvectors");
   }
 }

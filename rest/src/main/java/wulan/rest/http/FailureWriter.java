@@ -1,5 +1,7 @@
 package wulan.rest.http;
 
+import wulan.coordinator.search.SearchFailures;
+import java.util.LinkedHashMap;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
@@ -59,8 +61,23 @@ public final class FailureWriter {
   private static void writeFields(JsonGenerator generator, Failure failure) throws IOException {
     generator.writeStringField("type", failure.type());
     generator.writeStringField("reason", failure.reason());
+    Map<String, Integer> shardCounts = new LinkedHashMap<>();
     for (Map.Entry<String, String> detail : failure.details().entrySet()) {
-      generator.writeStringField(detail.getKey(), detail.getValue());
+      if (detail.getKey().startsWith(SearchFailures.SHARD_COUNT_PREFIX)) {
+        shardCounts.put(
+            detail.getKey().substring(SearchFailures.SHARD_COUNT_PREFIX.length()),
+            Integer.parseInt(detail.getValue()));
+      } else {
+        generator.writeStringField(detail.getKey(), detail.getValue());
+      }
+    }
+    // The counts are inside the error, because the high-level REST client refuses a field beside it.
+    if (!shardCounts.isEmpty()) {
+      generator.writeObjectFieldStart("_shards");
+      for (Map.Entry<String, Integer> count : shardCounts.entrySet()) {
+        generator.writeNumberField(count.getKey(), count.getValue());
+      }
+      generator.writeEndObject();
     }
     // The high-level REST client cannot print a failure that has only one of the two.
     if (failure.details().containsKey("index") && !failure.details().containsKey("index_uuid")) {

@@ -89,7 +89,7 @@ final class HttpExchange {
     try {
       admitRequest();
     } catch (WulanException refusal) {
-      failure = refusal;
+      failure = convertRefusal(refusal);
     } catch (IllegalArgumentException malformed) {
       failure =
           WulanException.createIllegalArgument("malformed request: " + malformed.getMessage());
@@ -117,8 +117,13 @@ final class HttpExchange {
   }
 
   void failExchange(WulanException cause) {
-    failure = Objects.requireNonNullElse(failure, cause);
+    failure = Objects.requireNonNullElse(failure, convertRefusal(cause));
     body.releaseMemory();
+  }
+
+  private WulanException convertRefusal(WulanException refusal) {
+    LeaseGate gate = route == null ? null : route.leaseGate();
+    return gate == null ? refusal : gate.convertRefusal(refusal);
   }
 
   /** Tells the handler that the client has disconnected. Callable from any thread. */
@@ -170,7 +175,17 @@ final class HttpExchange {
                 fail.accept(cause);
               }
             });
-    runGuarded(callback, () -> startAction(MAX_INLINE_BYTES, callback));
+    Runnable start = () -> runGuarded(callback, () -> startAction(MAX_INLINE_BYTES, callback));
+    LeaseGate gate = route == null || failure != null ? null : route.leaseGate();
+    if (gate == null || gate.isOpen()) {
+      start.run();
+    } else {
+      runGuarded(
+          callback,
+          () ->
+              gate.awaitLease(
+                  parameters, server.dataLoop(), callback.onResult(_ -> connectionLoop.execute(start))));
+    }
   }
 
   /** Releases the reservations of the body and the response. */

@@ -19,7 +19,8 @@ public final class RestRouter {
       @Nullable Access access,
       String path,
       List<String> template,
-      Runnable precondition) {}
+      Runnable precondition,
+@Nullable LeaseGate leaseGate) {}
 
   private static final class PathNode {
     final Map<String, PathNode> literalChildren = new HashMap<>();
@@ -33,18 +34,21 @@ public final class RestRouter {
           null,
           "",
           List.of(),
-          () -> {});
+          () -> {},
+null);
 
   private final PathNode root;
   private final Runnable precondition;
+  private final @Nullable LeaseGate leaseGate;
 
   public RestRouter() {
-    this(new PathNode(), () -> {});
+    this(new PathNode(), () -> {}, null);
   }
 
-  private RestRouter(PathNode root, Runnable precondition) {
+  private RestRouter(PathNode root, Runnable precondition, @Nullable LeaseGate leaseGate) {
     this.root = root;
     this.precondition = precondition;
+    this.leaseGate = leaseGate;
   }
 
   /**
@@ -52,7 +56,12 @@ public final class RestRouter {
    * before the handler, and refuses the request by throwing.
    */
   public RestRouter withPrecondition(Runnable check) {
-    return new RestRouter(root, check);
+    return new RestRouter(root, check, leaseGate);
+  }
+
+  /** Returns a view of this router, whose routes parse a request only once {@code gate} is open. */
+  public RestRouter withLeaseGate(LeaseGate gate) {
+    return new RestRouter(root, precondition, gate);
   }
 
   /**
@@ -78,7 +87,7 @@ public final class RestRouter {
       for (String method : methods.split(",")) {
         Route previous =
             node.routesByMethod.put(
-                method, new Route(handler, access, path, template, precondition));
+                method, new Route(handler, access, path, template, precondition, leaseGate));
         Invariants.checkInvariant(previous == null, "%s %s is registered twice", method, path);
       }
     }

@@ -1,5 +1,6 @@
 package wulan.rest.job;
 
+import wulan.rest.http.LeaseGate;
 import wulan.jobs.JobService;
 import wulan.jobs.SearchTaskService;
 import wulan.rest.http.Access;
@@ -17,11 +18,12 @@ public final class JobRoutes {
       ClusterView clusterView,
       JobService jobs,
       SearchTaskService searchTasks) {
-    router.registerRoute(
+    RestRouter starts = router.withLeaseGate(LeaseGate.createForWrites(clusterView));
+    starts.registerRoute(
         "POST", Access.WRITE, new WriteByQueryHandler(jobs, true), "/{index}/_delete_by_query");
-    router.registerRoute(
+    starts.registerRoute(
         "POST", Access.WRITE, new WriteByQueryHandler(jobs, false), "/{index}/_update_by_query");
-    router.registerRoute("POST", null, new ReindexHandler(jobs), "/_reindex");
+    starts.registerRoute("POST", null, new ReindexHandler(jobs), "/_reindex");
 
     TaskHandlers tasks =
         new TaskHandlers(

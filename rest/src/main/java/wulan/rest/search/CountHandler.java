@@ -36,11 +36,13 @@ final class CountHandler implements RestHandler {
             SearchParameters.authorizeSearch(
                 request, scope, null, SearchBodyParser.parseBody(json, null, true).body()),
             SearchRequest.getClientTimeoutNanos(),
-            !SearchResponseWriter.parseParameters(request).hidesFailures()
-                && coordinator.allowsPartialResultsByDefault(),
+            Boolean.TRUE.equals(
+                SearchParameters.findPartialResultsChoice(
+                    request, SearchResponseWriter.parseParameters(request), coordinator.findPartialResultsSetting())),
             false,
             json,
-            SearchParameters.describeCaller(request, json));
+            SearchParameters.describeCaller(request, json),
+false);
 
     return callback ->
         coordinator.executeSearch(

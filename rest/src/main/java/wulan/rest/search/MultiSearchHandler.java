@@ -121,7 +121,7 @@ final class MultiSearchHandler implements RestHandler {
       return new ParsedItem(
           parsed,
           SearchParameters.parseRequest(
-              header, body, parsed, writer, coordinator.allowsPartialResultsByDefault()));
+              header, body, parsed, writer, coordinator.findPartialResultsSetting()));
     } catch (WulanException failure) {
       if (!search.hasFailed() && failsWholeRequest(failure)) {
         throw failure;

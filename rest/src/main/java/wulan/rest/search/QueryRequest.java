@@ -40,6 +40,6 @@ final class QueryRequest {
         false,
         false,
         body,
-        SearchParameters.describeCaller(request, body));
+        SearchParameters.describeCaller(request, body), false);
   }
 }

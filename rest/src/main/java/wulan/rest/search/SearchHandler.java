@@ -42,7 +42,7 @@ final class SearchHandler implements RestHandler {
             json, SearchParameters.parseUriQuery(request), writer.totalAsInteger() || scroll);
     SearchRequest search =
         SearchParameters.parseRequest(
-            request, json, parsed, writer, coordinator.allowsPartialResultsByDefault());
+            request, json, parsed, writer, coordinator.findPartialResultsSetting());
     if (!scroll) {
       if (json.has("slice") && parsed.pointInTimeId() == null) {
         throw SearchBodyParser.createShardsFailure(

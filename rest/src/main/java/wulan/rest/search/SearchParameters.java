@@ -146,7 +146,7 @@ public final class SearchParameters {
       JsonNode json,
       ParsedBody parsed,
       SearchResponseWriter writer,
-      boolean allowsPartialByDefault) {
+      @Nullable Boolean partialResultsSetting) {
     SearchScope scope = parseScope(request);
     ContextId pointInTimeId =
         parsed.pointInTimeId() == null ? null : ContextId.parseId(parsed.pointInTimeId());
@@ -170,15 +170,30 @@ public final class SearchParameters {
               throw WulanException.createIllegalArgument(
                   "Unsupported search type [" + request.getString("search_type") + "]");
         };
+    Boolean allowsPartialResults = findPartialResultsChoice(request, writer, partialResultsSetting);
     return new SearchRequest(
         scope,
         body,
         parsed.timeoutNanos() > 0 ? parsed.timeoutNanos() : SearchRequest.getClientTimeoutNanos(),
-        request.getBoolean("allow_partial_search_results", allowsPartialByDefault)
-            && !writer.hidesFailures(),
+        Boolean.TRUE.equals(allowsPartialResults),
         useGlobalStatistics,
         getSource(request, json),
-        describeCaller(request, json));
+        describeCaller(request, json),
+        allowsPartialResults == null && parsed.timeoutNanos() > 0);
+  }
+
+  /**
+   * Returns whether the response may lack shards, or null if neither the request nor the cluster's
+   * {@code setting} decides that. Then only a search's own {@code timeout} can leave it partial.
+   */
+  static @Nullable Boolean findPartialResultsChoice(
+      RestRequest request, SearchResponseWriter writer, @Nullable Boolean setting) {
+    String name = "allow_partial_search_results";
+    Boolean choice = setting;
+    if (request.getString(name) != null) {
+      choice = request.getBoolean(name, false);
+    }
+    return writer.hidesFailures() ? Boolean.FALSE : choice;
   }
 
   /** {@code json} is a valid body. */

@@ -147,9 +147,10 @@ class ResultPageApiTest {
       partial.stopNodeGracefully(1);
       String body =
           "{'size': 30, 'promote': {'query': {'term': {'paid': true}}, 'positions': [0, 1]}}";
-      JsonNode response = partial.sendExpecting(200, "POST", "/listings/_search?timeout=2s", body);
+      String path = "/listings/_search?timeout=2s&allow_partial_search_results=true";
+      JsonNode response = partial.sendExpecting(200, "POST", path, body);
       JsonNode plain =
-          partial.sendExpecting(200, "POST", "/listings/_search?timeout=2s", "{'size': 30}");
+          partial.sendExpecting(200, "POST", path, "{'size': 30}");
       assertThat(response.at("/_shards/failed").asInt()).isEqualTo(2);
       assertThat(response.at("/hits/hits").findValuesAsText("_id"))
           .containsExactlyInAnyOrderElementsOf(listIds(plain));

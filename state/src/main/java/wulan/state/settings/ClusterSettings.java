@@ -111,7 +111,7 @@ public final class ClusterSettings {
   // Searches.
   /** The default of the parameter {@code allow_partial_search_results}, also for a count. */
   public static final Setting<Boolean> DEFAULT_ALLOW_PARTIAL_RESULTS =
-      REGISTRY.registerSetting(ofBoolean("search.default_allow_partial_results", true));
+      REGISTRY.registerSetting(ofBoolean("search.default_allow_partial_results", false));
 
   /**
    * Lets a client send a scroll's first ID for every page, as OpenSearch does. It is off because a

@@ -452,7 +452,8 @@ public final class SearchContexts {
             false,
             request.useGlobalStatistics(),
             null,
-            request.caller());
+            request.caller(),
+false);
     context.runningSearchCount++;
     Runnable completeSearch =
         () -> {

@@ -238,7 +238,7 @@ final class SearchAttempt {
       return false;
     }
     failures.addAll(outcome.failures());
-    SearchFailures.checkFailures(failures, targets.shards().size(), request.allowPartialResults());
+    SearchFailures.checkFailures(failures, targets.shards().size(), request);
     BitSet failedOrdinals = new BitSet();
     shards.forEach(shard -> failedOrdinals.set(shard.getOrdinal()));
     outcome
@@ -313,7 +313,7 @@ final class SearchAttempt {
 
   private void sendResponse() {
     boolean timedOut = refinementTimedOut || expansionTimedOut;
-    if (timedOut && !request.allowPartialResults()) {
+    if (timedOut && !request.allowPartialResults() && !request.allowTimeout()) {
       throw SearchFailures.createTimeout().toException();
     }
     if (!failures.isEmpty()) {
