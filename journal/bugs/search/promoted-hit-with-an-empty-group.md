@@ -6,7 +6,7 @@
 
 **Cause.** The search of a group used only `query`.
 
-**Fix.** The group of a promoted hit also has the matches of the promoted query, with the boost 0.
+**Fix.** The group of a promoted hit also selects that hit by its ID, with the boost 0. Adding the promoted query was tried first, and failed if both queries had nested inner hits of one name.
 
 **Cost.** Not measured.
 

@@ -2,7 +2,6 @@ package wulan.server;
 
 import static java.util.Objects.requireNonNull;
 
-import wulan.rest.http.LeaseGate;
 import java.io.Closeable;
 import java.io.IOException;
 import org.apache.lucene.search.IndexSearcher;
@@ -33,6 +32,7 @@ import wulan.rest.admin.FinalizationGuard;
 import wulan.rest.cat.CatRoutes;
 import wulan.rest.document.AnalyzeHandler;
 import wulan.rest.document.DocumentRoutes;
+import wulan.rest.http.LeaseGate;
 import wulan.rest.http.RestRouter;
 import wulan.rest.job.JobRoutes;
 import wulan.rest.search.SearchRoutes;
@@ -224,7 +224,10 @@ final class NodeAssembly implements Closeable {
         router, adminContext, searches, services.getSnapshotService().getClient());
     StatusPageRoutes.registerRoutes(router, adminContext);
     SearchRoutes.registerRoutes(
-        documentRouter.withLeaseGate(LeaseGate.createForSearches(view)), runtime, searches, services.getDocumentCoordinator());
+        documentRouter.withLeaseGate(LeaseGate.createForSearches(view)),
+        runtime,
+        searches,
+        services.getDocumentCoordinator());
     AnalyzeHandler.registerRoutes(router, runtime, view, new SchemaTextAnalyzer(schemas));
     if (options.securityDirectory != null) {
       new CredentialRoutes(view, masterClient, runtime.getScheduler(Lane.Kind.DATA))

@@ -14,6 +14,28 @@ import org.junit.jupiter.api.io.TempDir;
 /** The sources that the updates of one bulk request return from several nodes. */
 class ReturnedSourcesTest {
   @Test
+  void returnsNoLaterDocumentForAScriptThatLeavesNone(@TempDir Path directory) throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 1)) {
+      cluster.sendExpecting(201, "PUT", "/listings/_doc/1", "{'stock':1}");
+      String bulk =
+          """
+          {"update":{"_id":"1"}}
+          {"script":"ctx.op = 'delete'","_source":true}
+          {"index":{"_id":"1"}}
+          {"stock":2}
+          {"update":{"_id":"2"}}
+          {"script":"ctx.op = 'noop'","scripted_upsert":true,"upsert":{},"_source":true}
+          {"index":{"_id":"2"}}
+          {"stock":3}
+          """;
+
+      assertThat(cluster.sendOk("POST", "/listings/_bulk", bulk).findValues("get"))
+          .map(JsonNode::toString)
+          .containsExactly("{\"found\":false}", "{\"found\":false}");
+    }
+  }
+
+  @Test
   void boundsTheirSumAndAcceptsEachItemOnceAcrossRetries(@TempDir Path directory)
       throws IOException {
     try (TestCluster cluster = new TestCluster(directory, 3)) {

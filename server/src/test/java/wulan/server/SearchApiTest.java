@@ -2,8 +2,8 @@ package wulan.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -153,15 +153,20 @@ class SearchApiTest {
           damaged.sendOk("POST", "/single/_search?scroll=1m", null).get("_scroll_id").asText();
       damaged.stopNode(2);
       JsonNode response =
-          damaged.sendOk("POST", "/single/_search?size=500&allow_partial_search_results=true", null);
+          damaged.sendOk(
+              "POST", "/single/_search?size=500&allow_partial_search_results=true", null);
       JsonNode shards = response.get("_shards");
-      for (String path : List.of("/single/_search", "/single/_count", "/single/_search?timeout=1m")) {
+      for (String path :
+          List.of("/single/_search", "/single/_count", "/single/_search?timeout=1m")) {
         assertThat(damaged.sendExpecting(503, "POST", path, "{}").at("/error/_shards"))
             .isEqualTo(shards.<ObjectNode>deepCopy().retain("total", "successful", "failed"));
       }
       damaged.sendOk("POST", "/single/_count?allow_partial_search_results=true", null);
       damaged.sendExpecting(
-          200, "PUT", "/_cluster/settings", "{'persistent': {'search.default_allow_partial_results': true}}");
+          200,
+          "PUT",
+          "/_cluster/settings",
+          "{'persistent': {'search.default_allow_partial_results': true}}");
       assertThat(shards.get("failed").asInt())
           .isPositive()
           .isEqualTo(shards.get("failures").size());

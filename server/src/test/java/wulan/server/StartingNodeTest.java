@@ -17,7 +17,9 @@ class StartingNodeTest {
 
       // Each request is invalid, which a node finds only by parsing it.
       for (String path :
-          new String[] {"/listings/_doc/1", "/_bulk", "/listings/_search", "/listings/_mget", "/_reindex"}) {
+          new String[] {
+            "/listings/_doc/1", "/_bulk", "/listings/_search", "/listings/_mget", "/_reindex"
+          }) {
         TestCluster.Response response =
             cluster.sendRequest(1, "POST", path + "?timeout=10ms&unknown=1", "{}\n");
         assertThat(response.status()).as("%s: %s", path, response.body()).isEqualTo(503);

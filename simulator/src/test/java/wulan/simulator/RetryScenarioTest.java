@@ -109,7 +109,7 @@ class RetryScenarioTest {
   }
 
   @Test
-  void retriedUpdateReturnsTheCurrentDocumentIfTheWalHasReleasedItsOwn() {
+  void retriedUpdateReturnsNoLaterDocumentIfTheWalHasReleasedItsOwn() {
     WriteItem.Update update = new WriteItem.Update(createSource(1, 0), null, true, true);
     Cancellable loss = dropMessages(getMaster(0), "WriteResponse");
     List<WriteOutcome> outcomes = sendWrites(getMaster(0), List.of(createWrite("listing", update)));
@@ -124,10 +124,10 @@ class RetryScenarioTest {
     checked.waitUntilAnswered();
 
     assertThat(getSuccess(outcomes).version()).isEqualTo(2);
-    WriteOutcome.CurrentDocument current =
-        (WriteOutcome.CurrentDocument) outcomes.getFirst().substitute();
-    assertThat(current.seqNo()).isEqualTo(getSuccess(later).seqNo());
-    assertThat(current.source()).isEqualTo(createSource(2, 0));
+    assertThat(getSuccess(later).version()).isEqualTo(3);
+    WriteOutcome.UnreadableDocument unreadable =
+        (WriteOutcome.UnreadableDocument) outcomes.getFirst().substitute();
+    assertThat(unreadable.failure().status()).isEqualTo(409);
   }
 
   /** Eight imports run at all times, each with 5 to 15 times as many items as the request table. */

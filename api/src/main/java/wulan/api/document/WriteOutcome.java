@@ -14,17 +14,17 @@ import wulan.runtime.Failure;
  */
 public record WriteOutcome(
     String index, @Nullable String id, WriteResult result, @Nullable SourceSubstitute substitute) {
-  /** What an update returns in place of the source of its own version. */
+  /** What an update returns if its result has no source. */
   public sealed interface SourceSubstitute {}
 
-  /** A version of the document that was current after the update, with the requested fields. */
+  /** The update's own version, which a get has found, with the requested fields. */
   public record CurrentDocument(long seqNo, long primaryTerm, byte[] source)
       implements SourceSubstitute {}
 
-  /** The document was deleted after the update. */
+  /** The update has left no document. */
   public record DeletedDocument() implements SourceSubstitute {}
 
-  /** The client's authorization has ended, or the get of the current version has failed. */
+  /** The client's authorization has ended, the get has failed, or the version was replaced. */
   public record UnreadableDocument(Failure failure) implements SourceSubstitute {}
 
   public WriteOutcome(String index, @Nullable String id, WriteResult result) {

@@ -47,7 +47,10 @@ public record Query(OperationKind kind, int index, List<Filter> filters, Sort so
             : "&_source_excludes=" + ListingDetails.FIELD;
     return HttpCall.createCall(
         "POST",
-        "/" + dataset.getIndexName(index) + "/_search?allow_partial_search_results=true" + parameters,
+        "/"
+            + dataset.getIndexName(index)
+            + "/_search?allow_partial_search_results=true"
+            + parameters,
         formatJson(hasExactTotal));
   }
 

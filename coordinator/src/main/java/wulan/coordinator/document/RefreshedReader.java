@@ -15,6 +15,7 @@ import wulan.api.search.Hit;
 import wulan.api.search.HitContent;
 import wulan.api.search.HitsRequest;
 import wulan.api.search.SearchBody;
+import wulan.api.search.SearchResponse;
 import wulan.coordinator.search.SearchCoordinator;
 import wulan.coordinator.search.SearchRequest;
 import wulan.coordinator.search.SearchScope;
@@ -36,6 +37,7 @@ import wulan.state.index.DocumentRouting;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexOptions;
 import wulan.state.index.IndexResolver;
+import wulan.state.index.IndexState;
 
 /** Serves gets with {@code realtime=false}, which see what a search sees. Data loop only. */
 public final class RefreshedReader {
@@ -131,9 +133,12 @@ public final class RefreshedReader {
       next.accept(new ReadOutcome(index, null, unavailableShards.get(shardId)));
       return;
     }
+    // The routing selects the shard, so a list of shards could only hide the document.
+    Preference copyPreference =
+        new Preference(List.of(), preference.rule(), preference.arguments());
     SearchScope scope =
         new SearchScope(
-            List.of(index.name()), IndexOptions.DEFAULT, List.of(routingValue), preference);
+            List.of(index.name()), IndexOptions.DEFAULT, List.of(routingValue), copyPreference);
     SearchRequest request =
         new SearchRequest(
             scope,
@@ -142,13 +147,12 @@ public final class RefreshedReader {
             SearchRequest.DEFAULT_TIMEOUT_NANOS,
             false,
             false);
-    searchCoordinator.executeSearch(
-        request,
+    Callback<SearchResponse> callback =
         Callback.createCallback(
             response ->
                 next.accept(
                     new ReadOutcome(
-                        index,
+                        getLatestMetadata(index),
                         response.hits().hits().stream()
                             .findFirst()
                             .map(RefreshedReader::toDocument)
@@ -161,7 +165,17 @@ public final class RefreshedReader {
                 unavailableShards.put(shardId, failure);
               }
               next.accept(new ReadOutcome(index, null, failure));
-            }));
+            });
+    if (read.needsMapping()) {
+      searchCoordinator.searchAndAwaitMappings(request, callback);
+    } else {
+      searchCoordinator.executeSearch(request, callback);
+    }
+  }
+
+  private IndexMetadata getLatestMetadata(IndexMetadata index) {
+    IndexState latest = clusterView.getState().getIndex(index.uuid());
+    return latest == null ? index : latest.metadata();
   }
 
   private static HitsRequest createHitsRequest(SourceFilter sourceFilter) {

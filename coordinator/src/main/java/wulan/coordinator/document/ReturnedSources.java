@@ -20,11 +20,17 @@ import wulan.runtime.memory.ResponseBudget;
 import wulan.state.index.IndexMetadata;
 
 /**
- * The sources that the updates of one client request return. It bounds their memory, replaces those
- * that a primary no longer has, and returns none after the client's authorization has ended. Data
+ * The sources that the updates of one client request return. It bounds their memory, reads those
+ * that a retry has not returned, and returns none after the client's authorization has ended. Data
  * loop only.
  */
 final class ReturnedSources {
+  private static final Failure REPLACED_SOURCE =
+      new Failure(
+          409,
+          "version_conflict_engine_exception",
+          "the update was executed, but a later write has replaced its [_source], which the primary no longer has");
+
   private final DispatchContext context;
   private final ClientWrite request;
   private final MemoryBudget.Reservation memory;
@@ -82,7 +88,8 @@ final class ReturnedSources {
               readsByItemIndex.forEach(
                   (i, read) ->
                       outcomes[i] =
-                          replaceSource(outcomes[i], createSubstitute(read, remaining.next())));
+                          replaceSource(
+                              outcomes[i], createSubstitute(outcomes[i], read, remaining.next())));
               onComplete.run();
             },
             exception -> {
@@ -115,12 +122,17 @@ final class ReturnedSources {
     return SourceFilter.parseMappingFilter(index.mapping().findSourceFilter()).filterSource(source);
   }
 
-  private WriteOutcome.SourceSubstitute createSubstitute(DocumentRead read, ReadOutcome outcome) {
+  /** A later version of the document is not the result of {@code update}, and is not returned. */
+  private WriteOutcome.SourceSubstitute createSubstitute(
+      WriteOutcome update, DocumentRead read, ReadOutcome outcome) {
+    WriteResult.Success success = (WriteResult.Success) update.result();
     StoredDocument document = outcome.document();
     if (outcome.failure() != null) {
       return new WriteOutcome.UnreadableDocument(outcome.failure());
-    } else if (document == null) {
-      return new WriteOutcome.DeletedDocument();
+    } else if (document == null
+        || document.seqNo() != success.seqNo()
+        || document.version() != success.version()) {
+      return new WriteOutcome.UnreadableDocument(REPLACED_SOURCE);
     }
     byte[] source =
         read.sourceFilter()

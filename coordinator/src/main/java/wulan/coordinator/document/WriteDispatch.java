@@ -406,6 +406,11 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
       if (success.source() != null) {
         outcomes[itemIndex] =
             sources.acceptSource(outcomes[itemIndex], batch.index, success.source());
+      } else if (success.kind() == WriteResult.Kind.DELETED || success.seqNo() < 0) {
+        // A script has deleted the document, or has declined to create it.
+        outcomes[itemIndex] =
+            new WriteOutcome(
+                batch.index.name(), item.id(), result, new WriteOutcome.DeletedDocument());
       } else {
         SourceFilter filter = ((WriteItem.Update) item.action()).returnedSource();
         substituteReads.put(

@@ -205,17 +205,43 @@ public final class SearchCoordinator {
         false,
         isAbandoned,
         callback,
-        (task, targets, done) -> {
-          ClientSortValues converter = ClientSortValues.createConverter(targets, request);
-          SearchExecution.executeSearch(
-              services,
-              contexts::pinReaders,
-              task,
-              targets,
-              converter.convertRequest(request),
-              lane.scheduler().getWallMillis(),
-              converter.convertResponses(done));
-        });
+        (task, targets, done) -> searchTargets(task, targets, request, done));
+  }
+
+  /** Calls back once this node has applied a mapping with every field of the hits. */
+  public void searchAndAwaitMappings(SearchRequest request, Callback<SearchResponse> callback) {
+    startSearch(
+        request,
+        false,
+        () -> false,
+        callback,
+        (task, targets, done) ->
+            searchTargets(
+                task,
+                targets,
+                request,
+                done.onResult(
+                    response ->
+                        clusterView.awaitVersion(
+                            task.getTrace().getMaxStateVersion(),
+                            LEASE_TIMEOUT_NANOS,
+                            done.onResult(_ -> done.onSuccess(response))))));
+  }
+
+  private void searchTargets(
+      SearchTask task,
+      SearchTargets targets,
+      SearchRequest request,
+      Callback<SearchResponse> callback) {
+    ClientSortValues converter = ClientSortValues.createConverter(targets, request);
+    SearchExecution.executeSearch(
+        services,
+        contexts::pinReaders,
+        task,
+        targets,
+        converter.convertRequest(request),
+        lane.scheduler().getWallMillis(),
+        converter.convertResponses(callback));
   }
 
   public void openScroll(

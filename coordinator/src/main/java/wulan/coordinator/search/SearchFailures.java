@@ -132,12 +132,15 @@ public final class SearchFailures {
                 + first.shard()
                 + "]";
     Failure failure =
-        first.reason().wrapFailure("search_phase_execution_exception", reason, Map.of("phase", "query"));
-    if (failure.status() >= 500) {
+        first
+            .reason()
+            .wrapFailure("search_phase_execution_exception", reason, Map.of("phase", "query"));
+    if (failure.getKind().isServerError()) {
       failure =
           failure
               .withDetail(SHARD_COUNT_PREFIX + "total", Integer.toString(shardCount))
-              .withDetail(SHARD_COUNT_PREFIX + "successful", Integer.toString(shardCount - failures.size()))
+              .withDetail(
+                  SHARD_COUNT_PREFIX + "successful", Integer.toString(shardCount - failures.size()))
               .withDetail(SHARD_COUNT_PREFIX + "failed", Integer.toString(failures.size()));
     }
     return failure.toException();

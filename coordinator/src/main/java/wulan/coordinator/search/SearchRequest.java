@@ -30,7 +30,7 @@ public record SearchRequest(
     boolean useGlobalStatistics,
     @Nullable JsonNode source,
     @Since(value = 4, droppable = true) @Nullable SearchCaller caller,
-@Since(value = 5, droppable = true) boolean allowTimeout) {
+    @Since(value = 5, droppable = true) boolean allowTimeout) {
   public static final long DEFAULT_TIMEOUT_NANOS = Nanos.ofSeconds(120);
 
   public SearchRequest(
@@ -56,11 +56,25 @@ public record SearchRequest(
 
   public SearchRequest withoutSource() {
     return new SearchRequest(
-        scope, body, timeoutNanos, allowPartialResults, useGlobalStatistics, null, caller, allowTimeout);
+        scope,
+        body,
+        timeoutNanos,
+        allowPartialResults,
+        useGlobalStatistics,
+        null,
+        caller,
+        allowTimeout);
   }
 
   public SearchRequest withBody(SearchBody newBody) {
     return new SearchRequest(
-        scope, newBody, timeoutNanos, allowPartialResults, useGlobalStatistics, source, caller, allowTimeout);
+        scope,
+        newBody,
+        timeoutNanos,
+        allowPartialResults,
+        useGlobalStatistics,
+        source,
+        caller,
+        allowTimeout);
   }
 }

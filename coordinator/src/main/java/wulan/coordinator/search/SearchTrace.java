@@ -29,6 +29,7 @@ public final class SearchTrace {
   private long phaseStartNanos;
   private @Nullable NodeInfo slowestNode;
   private long slowestNanos;
+  private long maxStateVersion;
 
   /** Null unless the search is profiled. */
   private @Nullable List<SearchProfile.NodeRequest> nodeRequests;
@@ -57,6 +58,7 @@ public final class SearchTrace {
   public void recordResponse(
       NodeInfo node, Supplier<String> shards, long roundTripNanos, ShardsResponse response) {
     recordWait(node, roundTripNanos);
+    maxStateVersion = Math.max(maxStateVersion, response.stateVersion());
     if (nodeRequests != null && nodeRequests.size() < MAX_PROFILED_REQUEST_COUNT) {
       nodeRequests.add(
           new SearchProfile.NodeRequest(
@@ -72,6 +74,11 @@ public final class SearchTrace {
   /** Returns the name of the node for which the search has waited longest, or an empty text. */
   String getSlowestNodeName() {
     return slowestNode == null ? "" : slowestNode.name();
+  }
+
+  /** Returns the highest version of the states with whose mappings the nodes have searched. */
+  long getMaxStateVersion() {
+    return maxStateVersion;
   }
 
   long getSlowestNanos() {

@@ -148,28 +148,32 @@ class WriteAuthorizationTest extends DocumentCoordinatorFixture {
   }
 
   @Test
-  void updateWhoseSourceIsGoneReturnsTheCurrentDocument() {
+  void updateWhoseSourceIsGoneReadsItsOwnVersion() {
     byte[] source = "{\"price\":8,\"text\":\"x\"}".getBytes(UTF_8);
     getOutcome =
         new GetResponse.Completed(
-            List.of(new StoredDocument(2, 7, 3, false, null, source, 1, 0, 0)));
+            List.of(new StoredDocument(1, 0, 1, false, null, source, 1, 0, 0)));
 
     executeUpdate(new SourceFilter(true, List.of("price"), List.of()), null, () -> {});
 
     WriteOutcome.CurrentDocument current =
         (WriteOutcome.CurrentDocument) outcomes.getFirst().substitute();
-    assertThat(List.of(current.primaryTerm(), current.seqNo())).containsExactly(2L, 7L);
+    assertThat(List.of(current.primaryTerm(), current.seqNo())).containsExactly(1L, 0L);
     assertThat(current.source()).asString(UTF_8).isEqualTo("{\"price\":8}");
     assertThat(awaitResult()).isEqualTo(CREATED);
   }
 
-  @Test
-  void updateWhoseSourceIsGoneReportsADeletedDocument() {
-    getOutcome = new GetResponse.Completed(Collections.singletonList(null));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void updateWhoseSourceIsGoneReturnsNoLaterState(boolean isDeleted) {
+    StoredDocument later = new StoredDocument(2, 7, 3, false, null, "{}".getBytes(UTF_8), 1, 0, 0);
+    getOutcome = new GetResponse.Completed(Collections.singletonList(isDeleted ? null : later));
 
     executeUpdate(SourceFilter.ALL, null, () -> {});
 
-    assertThat(outcomes.getFirst().substitute()).isEqualTo(new WriteOutcome.DeletedDocument());
+    assertThat(outcomes.getFirst().substitute())
+        .isInstanceOf(WriteOutcome.UnreadableDocument.class);
+    assertThat(awaitResult()).isEqualTo(CREATED);
   }
 
   @Test
@@ -186,6 +190,9 @@ class WriteAuthorizationTest extends DocumentCoordinatorFixture {
 
   @Test
   void currentDocumentIsWithheldAfterTheAuthorizationHasEnded() {
+    getOutcome =
+        new GetResponse.Completed(
+            List.of(new StoredDocument(1, 0, 1, false, null, "{}".getBytes(UTF_8), 1, 0, 0)));
     executeUpdate(SourceFilter.ALL, null, () -> authorization.refusalStatus = 401);
 
     assertThat(outcomes.getFirst().substitute())

@@ -353,7 +353,8 @@ class SearchCoordinatorTest extends SearchCoordinatorFixture {
               false,
               Json.parseJson(
                   "{\"query\":{\"knn\":{\"photo\":{\"vector\":[1]}}},\"from\":" + from + "}"),
-              null));
+              null,
+              false));
     }
     assertThat(cluster.nodes)
         .allSatisfy(node -> assertThat(node.searchCount).isIn(0, cluster.nodes.size()));

@@ -94,7 +94,8 @@ class SearchMemoryTest {
             false,
             false,
             Json.createObject().put("query", "x".repeat(MEBIBYTE * 3 / 4)),
-            null);
+            null,
+            false);
     Runnable openScroll =
         () ->
             cluster

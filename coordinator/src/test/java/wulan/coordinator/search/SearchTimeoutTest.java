@@ -65,7 +65,8 @@ class SearchTimeoutTest {
   void reportsItsOwnTimeoutButNoUnassignedShardWithoutPartialResults() {
     SearchRequest page = createPageRequest(5);
     SearchRequest request =
-        new SearchRequest(page.scope(), page.body(), Nanos.ofSeconds(1), false, false, null, null, true);
+        new SearchRequest(
+            page.scope(), page.body(), Nanos.ofSeconds(1), false, false, null, null, true);
     cluster.listHolders(0).forEach(node -> node.machine.setPaused(true));
     assertThat(cluster.getClientNode().searchShards(request).timedOut()).isTrue();
 

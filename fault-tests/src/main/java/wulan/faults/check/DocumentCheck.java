@@ -162,7 +162,9 @@ final class DocumentCheck {
     if (search.requiresAllShards() && !search.succeeded()) {
       violations.add(
           Violation.createViolation(
-              Rule.SHARD_ACCOUNTING, "a search that allows no partial results lacks a shard", search));
+              Rule.SHARD_ACCOUNTING,
+              "a search that allows no partial results lacks a shard",
+              search));
     }
     Map<Key, Document> hits = indexByKey(search.hits());
     if (hits.size() != search.hits().size()

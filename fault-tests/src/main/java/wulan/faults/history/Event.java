@@ -141,7 +141,7 @@ public sealed interface Event {
       @Nullable Facets facets,
       @Nullable SearchKind kind,
       @JsonSetter(nulls = Nulls.AS_EMPTY) List<PageStatus> pages,
-boolean requiresAllShards)
+      boolean requiresAllShards)
       implements Event {
     public static final double MISSING_SORT_VALUE = -1;
 

@@ -170,7 +170,9 @@ final class IndexClient {
     Response response =
         session.sendRequest(
             "POST",
-            indexPath + "/_search" + (allowsPartialResults ? "?allow_partial_search_results=true" : ""),
+            indexPath
+                + "/_search"
+                + (allowsPartialResults ? "?allow_partial_search_results=true" : ""),
             """
         {"size": 100, "version": true, "seq_no_primary_term": true,
          "query": {"bool": {"filter": %s%s}}%s%s}"""
@@ -253,7 +255,8 @@ final class IndexClient {
     }
   }
 
-  private void recordSearch(SearchKind kind, int group, Call call, List<Response> pages, boolean requiresAllShards) {
+  private void recordSearch(
+      SearchKind kind, int group, Call call, List<Response> pages, boolean requiresAllShards) {
     Response response = pages.getFirst();
     String sortValuePointer = kind.isSortedByWriteId() ? "/sort/0" : "/_score";
     session.recording.addEvent(
@@ -272,7 +275,7 @@ final class IndexClient {
             parseFacets(response.json().path("aggregations")),
             kind,
             kind.isPaged() ? pages.stream().map(this::parsePageStatus).toList() : List.of(),
-requiresAllShards));
+            requiresAllShards));
   }
 
   private PageStatus parsePageStatus(Response page) {

@@ -105,7 +105,8 @@ abstract class HistoryCheckerFixture {
         List.of(),
         null,
         SearchKind.SCORED,
-        List.of(), false);
+        List.of(),
+        false);
   }
 
   static CopyScan createScan(String nodeName, Document... documents) {

@@ -46,7 +46,17 @@ class SearchHistoryCheckerTest extends HistoryCheckerFixture {
     assertViolates(
         Rule.SHARD_ACCOUNTING,
         new Search(
-            createCall(2, 200), KEY.group(), partial, false, 0, List.of(), List.of(), null, SearchKind.SCORED, List.of(), true));
+            createCall(2, 200),
+            KEY.group(),
+            partial,
+            false,
+            0,
+            List.of(),
+            List.of(),
+            null,
+            SearchKind.SCORED,
+            List.of(),
+            true));
   }
 
   @Test
@@ -54,7 +64,17 @@ class SearchHistoryCheckerTest extends HistoryCheckerFixture {
     assertViolates(
         Rule.SHARD_ACCOUNTING,
         new Search(
-            createCall(2, 503), KEY.group(), new ShardCounts(2, 2, 2, 0, Set.of()), false, 0, List.of(), List.of(), null, SearchKind.SCORED, List.of(), true));
+            createCall(2, 503),
+            KEY.group(),
+            new ShardCounts(2, 2, 2, 0, Set.of()),
+            false,
+            0,
+            List.of(),
+            List.of(),
+            null,
+            SearchKind.SCORED,
+            List.of(),
+            true));
   }
 
   @Test
@@ -72,7 +92,8 @@ class SearchHistoryCheckerTest extends HistoryCheckerFixture {
             List.of(),
             new Facets(1, 101),
             SearchKind.SCORED,
-            List.of(), false));
+            List.of(),
+            false));
     assertViolates(
         Rule.WRONG_CONTENT,
         FIRST,
@@ -86,7 +107,8 @@ class SearchHistoryCheckerTest extends HistoryCheckerFixture {
             List.of(),
             new Facets(2, 101),
             SearchKind.SCORED,
-            List.of(), false));
+            List.of(),
+            false));
   }
 
   @ParameterizedTest
@@ -283,7 +305,8 @@ class SearchHistoryCheckerTest extends HistoryCheckerFixture {
             List.of(),
             null,
             SearchKind.SCORED,
-            List.of(), false));
+            List.of(),
+            false));
     assertViolates(
         Rule.WRONG_CONTENT,
         new Search(
@@ -296,7 +319,8 @@ class SearchHistoryCheckerTest extends HistoryCheckerFixture {
             List.of(),
             null,
             SearchKind.SCORED,
-            List.of(), false));
+            List.of(),
+            false));
   }
 
   @Test
@@ -337,6 +361,7 @@ class SearchHistoryCheckerTest extends HistoryCheckerFixture {
         sortValues,
         null,
         kind,
-        List.of(pages), false);
+        List.of(pages),
+        false);
   }
 }

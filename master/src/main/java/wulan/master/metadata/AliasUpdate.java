@@ -177,8 +177,14 @@ final class AliasUpdate {
           IndexValidation.validateChange(validator, metadata, updated);
           return updated;
         });
-    validateAliases(
-        trial.getState(), new TreeSet<>(addedAliases.stream().map(AddedAlias::name).toList()));
+    Set<String> addedNames = new TreeSet<>(addedAliases.stream().map(AddedAlias::name).toList());
+    validateAliases(trial.getState(), addedNames);
+    for (String name : addedNames) {
+      if (Alias.listHiddenFlags(trial.getState(), name).size() > 1) {
+        throw WulanException.createIllegalArgument(
+            "alias [" + name + "] must have the same [is_hidden] on all of its indices");
+      }
+    }
     return trial.getChanges();
   }
 

@@ -1,12 +1,12 @@
 package wulan.rest.document;
 
-import wulan.rest.http.LeaseGate;
 import wulan.coordinator.document.DocumentCoordinator;
 import wulan.coordinator.document.RefreshedReader;
 import wulan.coordinator.document.StoredFieldExtractor;
 import wulan.coordinator.search.SearchCoordinator;
 import wulan.engineapi.document.TermVectorAnalyzer;
 import wulan.rest.http.Access;
+import wulan.rest.http.LeaseGate;
 import wulan.rest.http.RestRouter;
 import wulan.runtime.NodeRuntime;
 import wulan.state.ClusterView;

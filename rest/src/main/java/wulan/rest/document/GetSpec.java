@@ -54,6 +54,15 @@ record GetSpec(
         version);
   }
 
+  /** Returns this get with {@link DocumentRead#needsMapping}. */
+  GetSpec withMapping() {
+    return new GetSpec(
+        new DocumentRead(read.index(), read.id(), read.routing(), read.sourceFilter(), true),
+        sourceFilter,
+        storedFields,
+        version);
+  }
+
   /** Returns the read's failure or a version conflict; null if there is neither. */
   @Nullable Failure findFailure(ReadOutcome outcome) {
     StoredDocument document = outcome.document();

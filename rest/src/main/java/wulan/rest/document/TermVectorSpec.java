@@ -88,14 +88,15 @@ record TermVectorSpec(
     TermVectorSpec spec =
         new TermVectorSpec(
             GetSpec.createSpec(
-                index,
-                id == null ? "" : WriteSpec.checkEncodable("_id", id),
-                options.findString("routing"),
-                null,
-                List.of(),
-                version == null
-                    ? WriteSpec.UNSET_VERSION
-                    : WriteSpec.parseLong("version", version)),
+                    index,
+                    id == null ? "" : WriteSpec.checkEncodable("_id", id),
+                    options.findString("routing"),
+                    null,
+                    List.of(),
+                    version == null
+                        ? WriteSpec.UNSET_VERSION
+                        : WriteSpec.parseLong("version", version))
+                .withMapping(),
             doc == null ? null : Json.toBytes(doc),
             !fields.isEmpty()
                 ? fields

@@ -1,13 +1,13 @@
 package wulan.rest.http;
 
-import wulan.coordinator.search.SearchFailures;
-import java.util.LinkedHashMap;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import wulan.coordinator.search.SearchFailures;
 import wulan.runtime.Failure;
 import wulan.runtime.Json;
 
@@ -71,7 +71,8 @@ public final class FailureWriter {
         generator.writeStringField(detail.getKey(), detail.getValue());
       }
     }
-    // The counts are inside the error, because the high-level REST client refuses a field beside it.
+    // The counts are inside the error, because the high-level REST client refuses a field beside
+    // it.
     if (!shardCounts.isEmpty()) {
       generator.writeObjectFieldStart("_shards");
       for (Map.Entry<String, Integer> count : shardCounts.entrySet()) {

@@ -184,7 +184,9 @@ final class HttpExchange {
           callback,
           () ->
               gate.awaitLease(
-                  parameters, server.dataLoop(), callback.onResult(_ -> connectionLoop.execute(start))));
+                  parameters,
+                  server.dataLoop(),
+                  callback.onResult(_ -> connectionLoop.execute(start))));
     }
   }
 

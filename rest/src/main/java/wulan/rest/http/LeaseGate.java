@@ -1,8 +1,8 @@
 package wulan.rest.http;
 
+import java.util.Map;
 import wulan.coordinator.document.DocumentCoordinator;
 import wulan.coordinator.search.SearchCoordinator;
-import java.util.Map;
 import wulan.runtime.Callback;
 import wulan.runtime.Units;
 import wulan.runtime.WulanException;
@@ -35,7 +35,9 @@ public record LeaseGate(ClusterView clusterView, long maxTimeoutNanos) {
     return clusterView.hasLease();
   }
 
-  /** Calls back on {@code dataLoop}, or fails with a 503 within the timeout of {@code parameters}. */
+  /**
+   * Calls back on {@code dataLoop}, or fails with a 503 within the timeout of {@code parameters}.
+   */
   void awaitLease(
       Map<String, String> parameters, Scheduler dataLoop, Callback<ClusterState> callback) {
     long timeoutNanos =
@@ -43,7 +45,9 @@ public record LeaseGate(ClusterView clusterView, long maxTimeoutNanos) {
     dataLoop.executeTask(() -> clusterView.awaitLease(timeoutNanos, callback));
   }
 
-  /** The size of a body is checked while it arrives, so before the join its refusal is not final. */
+  /**
+   * The size of a body is checked while it arrives, so before the join its refusal is not final.
+   */
   WulanException convertRefusal(WulanException refusal) {
     return refusal.getFailure().status() == 413 && clusterView.getState().clusterUuid() == 0
         ? new WulanException(

@@ -20,7 +20,7 @@ public final class RestRouter {
       String path,
       List<String> template,
       Runnable precondition,
-@Nullable LeaseGate leaseGate) {}
+      @Nullable LeaseGate leaseGate) {}
 
   private static final class PathNode {
     final Map<String, PathNode> literalChildren = new HashMap<>();
@@ -35,7 +35,7 @@ public final class RestRouter {
           "",
           List.of(),
           () -> {},
-null);
+          null);
 
   private final PathNode root;
   private final Runnable precondition;

@@ -1,9 +1,9 @@
 package wulan.rest.job;
 
-import wulan.rest.http.LeaseGate;
 import wulan.jobs.JobService;
 import wulan.jobs.SearchTaskService;
 import wulan.rest.http.Access;
+import wulan.rest.http.LeaseGate;
 import wulan.rest.http.RestRouter;
 import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterView;

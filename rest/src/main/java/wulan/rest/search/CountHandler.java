@@ -38,11 +38,13 @@ final class CountHandler implements RestHandler {
             SearchRequest.getClientTimeoutNanos(),
             Boolean.TRUE.equals(
                 SearchParameters.findPartialResultsChoice(
-                    request, SearchResponseWriter.parseParameters(request), coordinator.findPartialResultsSetting())),
+                    request,
+                    SearchResponseWriter.parseParameters(request),
+                    coordinator.findPartialResultsSetting())),
             false,
             json,
             SearchParameters.describeCaller(request, json),
-false);
+            false);
 
     return callback ->
         coordinator.executeSearch(

@@ -40,6 +40,7 @@ final class QueryRequest {
         false,
         false,
         body,
-        SearchParameters.describeCaller(request, body), false);
+        SearchParameters.describeCaller(request, body),
+        false);
   }
 }

@@ -112,6 +112,26 @@ class ResultPageApiTest {
   }
 
   @Test
+  void refusesOneNameForTheInnerHitsOfACollapseAndANestedQuery() {
+    cluster.sendExpecting(
+        200, "PUT", "/nested", "{'mappings': {'properties': {'variants': {'type': 'nested'}}}}");
+    cluster.sendExpecting(201, "PUT", "/nested/_doc/1", "{'seller': 1, 'variants': [{'size': 2}]}");
+    String body =
+        """
+        {'query': %1$s, 'promote': {'query': %1$s, 'positions': 0}, 'collapse': {'field': 'seller', 'inner_hits': {'name': '%%s'}}}"""
+            .formatted(
+                "{'nested': {'path': 'variants', 'query': {'match_all': {}}, 'inner_hits': {'name': 'best'}}}");
+
+    assertThat(sendSearch("/nested/_search", body.formatted("more")).at("/hits/hits/0/inner_hits"))
+        .hasSize(2);
+    assertThat(
+            cluster
+                .sendExpecting(400, "POST", "/nested/_search", body.formatted("best"))
+                .toString())
+        .contains("[best]");
+  }
+
+  @Test
   void continuesACollapsedSearchAfterItsFieldAndAUniqueKey() {
     String body =
         "{'size': 2, 'collapse': {'field': 'seller'}, 'sort': ['seller', 'price'], 'search_after': [1, 3]}";
@@ -149,8 +169,7 @@ class ResultPageApiTest {
           "{'size': 30, 'promote': {'query': {'term': {'paid': true}}, 'positions': [0, 1]}}";
       String path = "/listings/_search?timeout=2s&allow_partial_search_results=true";
       JsonNode response = partial.sendExpecting(200, "POST", path, body);
-      JsonNode plain =
-          partial.sendExpecting(200, "POST", path, "{'size': 30}");
+      JsonNode plain = partial.sendExpecting(200, "POST", path, "{'size': 30}");
       assertThat(response.at("/_shards/failed").asInt()).isEqualTo(2);
       assertThat(response.at("/hits/hits").findValuesAsText("_id"))
           .containsExactlyInAnyOrderElementsOf(listIds(plain));

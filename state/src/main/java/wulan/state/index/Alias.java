@@ -1,7 +1,11 @@
 package wulan.state.index;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wulan.state.ClusterState;
 
 /**
  * An alias of one index.
@@ -18,5 +22,17 @@ public record Alias(
     @Nullable Boolean hidden) {
   public Alias withName(String newName) {
     return new Alias(newName, filter, indexRouting, searchRouting, writeIndex, hidden);
+  }
+
+  /**
+   * Returns the distinct values that {@code is_hidden} has on the indices of the alias {@code
+   * name}.
+   */
+  public static List<Boolean> listHiddenFlags(ClusterState state, String name) {
+    return state.getAliasedIndices(name).stream()
+        .map(index -> requireNonNull(index.metadata().aliases().get(name)))
+        .map(alias -> Boolean.TRUE.equals(alias.hidden()))
+        .distinct()
+        .toList();
   }
 }

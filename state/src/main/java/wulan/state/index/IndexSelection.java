@@ -2,8 +2,10 @@ package wulan.state.index;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -25,6 +27,7 @@ final class IndexSelection {
   }
 
   private final ClusterState state;
+  private final Map<String, Boolean> visibilityByAlias = new HashMap<>();
   private final IndexOptions options;
   private final Purpose purpose;
 
@@ -125,7 +128,7 @@ final class IndexSelection {
         matched = true;
       }
       for (Alias alias : metadata.aliases().values()) {
-        if (includeAliases && matchesName(pattern, alias.name(), alias.hidden())) {
+        if (includeAliases && matchesAlias(pattern, alias)) {
           selectIndex(index, alias.name());
           matched = true;
         }
@@ -171,7 +174,15 @@ final class IndexSelection {
 
   private boolean hasMatchingAlias(String indexName, String pattern) {
     return getIndex(indexName).metadata().aliases().values().stream()
-        .anyMatch(alias -> matchesName(pattern, alias.name(), alias.hidden()));
+        .anyMatch(alias -> matchesAlias(pattern, alias));
+  }
+
+  /** An alias that is hidden on only some of its indices is visible on all, and so stays whole. */
+  private boolean matchesAlias(String pattern, Alias alias) {
+    return matchesName(pattern, alias.name(), alias.hidden())
+        || (Wildcards.matchesPattern(pattern, alias.name())
+            && visibilityByAlias.computeIfAbsent(
+                alias.name(), name -> Alias.listHiddenFlags(state, name).contains(false)));
   }
 
   private boolean matchesName(String pattern, String name, @Nullable Boolean hidden) {

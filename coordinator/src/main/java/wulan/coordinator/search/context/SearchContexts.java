@@ -453,7 +453,7 @@ public final class SearchContexts {
             request.useGlobalStatistics(),
             null,
             request.caller(),
-false);
+            false);
     context.runningSearchCount++;
     Runnable completeSearch =
         () -> {

@@ -2,12 +2,14 @@ package wulan.coordinator.search.phase;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import wulan.api.query.Query;
 import wulan.api.search.Collapse;
 import wulan.api.search.Hit;
+import wulan.api.search.HitContent;
 import wulan.api.search.Hits;
 import wulan.api.search.HitsRequest;
 import wulan.api.search.SearchBody;
@@ -45,6 +47,7 @@ final class ExpandPhase implements SearchPhase {
 
   @Override
   public void runPhase() {
+    attempt.page.hits().forEach(this::checkUniqueNames);
     attempt.innerHits =
         attempt.page.hits().stream().<Map<String, Hits>>map(_ -> new TreeMap<>()).toList();
     attempt.task.addEndListener(_ -> budget.close());
@@ -55,6 +58,17 @@ final class ExpandPhase implements SearchPhase {
     }
     for (int i = 0; i < Math.min(collapse.maxConcurrentSearches(), MAX_CONCURRENT_SEARCHES); i++) {
       searchNextGroup();
+    }
+  }
+
+  /** The inner hits of the collapse and of {@code nested} queries share one JSON object. */
+  private void checkUniqueNames(Hit hit) {
+    JsonNode extras = hit.content() == null ? null : hit.content().extras();
+    for (String name : collapse.innerHits().keySet()) {
+      if (extras != null && extras.path("inner_hits").has(name)) {
+        throw WulanException.createIllegalArgument(
+            "[collapse] and a [nested] query both have [inner_hits] with the name [" + name + "]");
+      }
     }
   }
 
@@ -88,15 +102,20 @@ final class ExpandPhase implements SearchPhase {
             failure -> runUnlessTimedOut(() -> handleFailure(failure))));
   }
 
-  /** The group of a promoted hit also has the promoted matches, which add nothing to a score. */
+  /**
+   * The group of a promoted hit includes that hit, even if the search's query does not match it.
+   */
   private SearchBody getGroupBody(Hit hit) {
     SearchBody body = attempt.request.body();
     if (!PageComposition.isPromoted(hit)) {
       return body;
     }
-    Query promoted = requireNonNull(requireNonNull(body.composition()).promotion()).query();
+    HitContent content = requireNonNull(hit.content());
+    Query hitQuery =
+        Query.Bool.createFiltered(
+            new Query.Ids(List.of(content.id())), new Query.Term("_index", content.index(), false));
     return body.withQuery(
-        Query.Bool.createUnion(List.of(body.query(), new Query.Boosted(promoted, 0))));
+        Query.Bool.createUnion(List.of(body.query(), new Query.Boosted(hitQuery, 0))));
   }
 
   private void runUnlessTimedOut(Runnable step) {
