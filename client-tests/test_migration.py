@@ -1,79 +1,195 @@
-"""Runs the migration commands of the manual between two indices of the cluster at WULAN_URL."""
+"""Runs the migration commands of the manual into the cluster at WULAN_URL.
+
+The source is an index of the server at WULAN_MIGRATION_SOURCE_URL, or else of the same cluster.
+"""
 
 import os
 import re
-import shlex
 import subprocess
 from collections.abc import Iterator
+from contextlib import suppress
+from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
-from urllib.request import urlopen
+from threading import Thread
+from urllib.request import Request, urlopen
 
 import pytest
-from opensearchpy import OpenSearch
+from opensearchpy import ConflictError, NotFoundError, OpenSearch
 
 HOME = Path(__file__).parent.parent
 URL = os.environ["WULAN_URL"]
+SOURCE_URL = os.environ.get("WULAN_MIGRATION_SOURCE_URL", URL)
+SOURCE_INDEX = "migration-source"
+ALIAS = "migration-destination"
 SOURCE = (
     '{"seller":1745932871234567891,"serial":"1745932871234567891",'
     '"area":0.12345678901234567891,"price":1.0}'
 )
+SOURCE_CLIENT = OpenSearch(SOURCE_URL, timeout=60)
+CLIENT = OpenSearch(URL, timeout=60)
 
 
-def run_documented_command(program: str) -> tuple[int, list[str]]:
-    """Runs both slices, and returns the higher exit status and the distinct printed words."""
-    results = [run_slice(program, slice_id) for slice_id in range(2)]
+def run_step(
+    step: int, source: str = f"{SOURCE_URL}/{SOURCE_INDEX}", alias: str = ALIAS, options: str = ""
+) -> tuple[int, list[str]]:
+    """Runs each slice of a step, and returns the highest exit status and the distinct words."""
+    manual = (HOME / "docs/guide/migration.md").read_text()
+    match = re.search(rf"^{step}\. .*\n\n((?: {{7}}.*\n)+)", manual, re.M)
+    assert match
+    commands = match[1].replace("/listings", f"/{alias}").rstrip() + f" {options}"
+    path = f"{HOME}/node_modules/.bin:{os.environ['PATH']}"
+    results = [
+        subprocess.run(
+            [
+                "bash",
+                "-ec",
+                commands.replace('"id":0', f'"id":{slice_id}').replace(" 0/2", f" {slice_id}/2"),
+            ],
+            cwd=HOME,
+            env=os.environ | {"PATH": path, "SOURCE": source, "WULAN": URL},
+            stdout=subprocess.PIPE,
+            text=True,
+        )
+        for slice_id in range(2 if "slice" in commands else 1)
+    ]
     words = {word for result in results for word in result.stdout.split()}
     return max(result.returncode for result in results), sorted(words)
 
 
-def run_slice(program: str, slice_id: int) -> subprocess.CompletedProcess[str]:
-    manual = (HOME / "docs/guide/migration.md").read_text()
-    match = re.search(rf"^ +({program} (?:.*\\\n)*.*)$", manual, re.M)
-    assert match
-    command = (
-        match[1]
-        .replace("\\\n", " ")
-        .replace('"id":0', f'"id":{slice_id}')
-        .replace("--slice 0/", f"--slice {slice_id}/")
-        .replace("http://opensearch:9200/listings", f"{URL}/migration-source")
-        .replace("http://wulan:9200/listings", f"{URL}/migration-destination")
-    )
-    path = f"{HOME}/node_modules/.bin:{os.environ['PATH']}"
-    return subprocess.run(
-        shlex.split(command),
-        cwd=HOME,
-        env=os.environ | {"PATH": path},
-        capture_output=True,
-        text=True,
-    )
+def send_event(alias: str, listing_id: object, routing: str, version: int, body: object) -> None:
+    """Writes or deletes as step 2 does."""
+    parameters = {"routing": routing, "version": version, "version_type": "external"}
+    with suppress(ConflictError, NotFoundError):
+        if body is None:
+            CLIENT.delete(index=alias, id=listing_id, params=parameters)
+        else:
+            CLIENT.index(index=alias, id=listing_id, body=body, params=parameters)
 
 
-@pytest.fixture(name="client")
-def create_migrated_client() -> Iterator[OpenSearch]:
-    client = OpenSearch(URL, timeout=60)
-    for name in ("source", "destination"):
-        client.indices.create(index=f"migration-{name}", body={"settings": {"number_of_shards": 3}})
+def write_both_indices(listing_id: object, routing: str, body: object) -> None:
+    response = (
+        SOURCE_CLIENT.delete(index=SOURCE_INDEX, id=listing_id, routing=routing)
+        if body is None
+        else SOURCE_CLIENT.index(index=SOURCE_INDEX, id=listing_id, routing=routing, body=body)
+    )
+    send_event(ALIAS, listing_id, routing, response["_seq_no"] + 1, body)
+
+
+def copy_index() -> None:
+    SOURCE_CLIENT.indices.refresh(index=SOURCE_INDEX)
+    assert run_step(3)[0] == 0
+
+
+def read_source(listing_id: int) -> str:
+    with urlopen(f"{URL}/{ALIAS}/_source/{listing_id}?routing=shop") as response:
+        return str(response.read().decode())
+
+
+@pytest.fixture(autouse=True)
+def create_indices() -> Iterator[None]:
+    SOURCE_CLIENT.indices.create(
+        index=SOURCE_INDEX, body={"settings": {"number_of_shards": 4, "gc_deletes": "0s"}}
+    )
     for number in range(4):
-        client.index(index="migration-source", id=number, routing="shop", body=SOURCE)
-    assert run_documented_command("elasticdump")[0] == 0
-    yield client
-    client.indices.delete(index="migration-*")
+        SOURCE_CLIENT.index(index=SOURCE_INDEX, id=number, routing="shop", body=SOURCE)
+    try:
+        assert run_step(1)[0] == 0
+        # The source forgets its tombstones at once, as OpenSearch does after 60 s.
+        CLIENT.indices.put_settings(index=ALIAS, body={"index.gc_deletes": None})
+        yield
+    finally:
+        SOURCE_CLIENT.indices.delete(index="migration-*")
+        CLIENT.indices.delete(index="migration-*")
 
 
-@pytest.mark.usefixtures("client")
 def test_copy_keeps_every_digit_and_type() -> None:
-    with urlopen(f"{URL}/migration-destination/_source/1?routing=shop") as response:
-        assert response.read().decode() == SOURCE
-    assert run_documented_command("examples/compare_indices.py")[0] == 0
+    copy_index()
+
+    assert read_source(1) == SOURCE
+    assert run_step(4) == (0, [])
 
 
-def test_comparison_lists_changed_missing_and_extra_documents(client: OpenSearch) -> None:
-    index = "migration-destination"
-    parameters = {"routing": "shop", "version": 1, "version_type": "external_gte"}
-    client.index(index=index, id=1, body=SOURCE.replace("891,", "892,", 1), params=parameters)
-    client.delete(index=index, id=2, routing="shop")
-    client.index(index=index, id="extra", body=SOURCE)
+def test_moved_sold_and_recreated_listings_need_no_repair() -> None:
+    for number in range(10, 40):
+        SOURCE_CLIENT.index(index=SOURCE_INDEX, id=number, routing=f"old-{number}", body=SOURCE)
+        write_both_indices(number, f"old-{number}", None)
+        write_both_indices(number, f"new-{number}", SOURCE)
+    write_both_indices(1, "shop", None)
+    copy_index()
+    write_both_indices(2, "shop", None)
+    write_both_indices(2, "shop", {"price": 2})
 
-    result = run_documented_command("examples/compare_indices.py")
+    assert run_step(4) == (0, [])
+    assert CLIENT.count(index=ALIAS)["count"] == 33
 
-    assert result == (1, ['"1"', '"2"', '"extra"'])
+
+def test_repair_overrides_any_version_of_the_destination() -> None:
+    copy_index()
+    send_event(ALIAS, 0, "other", 100, SOURCE)
+    send_event(ALIAS, 1, "shop", 100, SOURCE.replace("891,", "892,", 1))
+    send_event(ALIAS, 2, "shop", 100, None)
+    SOURCE_CLIENT.delete(index=SOURCE_INDEX, id=3, routing="shop")
+    SOURCE_CLIENT.index(index=SOURCE_INDEX, id="missing", body=SOURCE, refresh=True)
+    CLIENT.index(index=ALIAS, id="extra", body=SOURCE)
+
+    assert run_step(4) == (1, ['"0"', '"1"', '"2"', '"3"', '"extra"', '"missing"'])
+
+    assert run_step(4) == (0, [])
+    assert [read_source(number) for number in range(3)] == [SOURCE] * 3
+    assert CLIENT.count(index=ALIAS)["count"] == 4
+
+
+def test_repair_can_keep_the_versions_of_the_source() -> None:
+    parameters = {"routing": "shop", "version": 50, "version_type": "external", "refresh": "true"}
+    SOURCE_CLIENT.index(index=SOURCE_INDEX, id=1, body=SOURCE, params=parameters)
+
+    assert run_step(4, options="--keep-versions")[0] == 1
+
+    send_event(ALIAS, 1, "shop", 49, None)
+    assert read_source(1) == SOURCE
+
+
+def test_feed_can_start_at_version_one_after_the_copy() -> None:
+    copy_index()
+
+    send_event(ALIAS, 1, "shop", 1, None)
+
+    assert not CLIENT.exists(index=ALIAS, id=1, routing="shop")
+
+
+def test_later_feed_gets_an_index_that_accepts_its_versions() -> None:
+    copy_index()
+    write_both_indices(1, "shop", SOURCE)
+    for step in (1, 3, 4):
+        assert run_step(step, f"{URL}/{ALIAS}", "migration-feed")[0] == 0
+
+    send_event("migration-feed", 1, "shop", 1, None)
+
+    assert CLIENT.count(index="migration-feed")["count"] == 3
+
+
+def test_comparison_retries_unavailable_requests() -> None:
+    copy_index()
+    failing_paths = {f"/{SOURCE_INDEX}/_mget", "/_search/scroll"}
+
+    class FailingProxy(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            body = self.rfile.read(int(self.headers["Content-Length"]))
+            request = Request(SOURCE_URL + self.path, body, {"Content-Type": "application/json"})
+            with urlopen(request) as response:
+                content = response.read()
+            self.send_response(503 if self.path in failing_paths else 200)
+            failing_paths.discard(self.path)
+            self.end_headers()
+            self.wfile.write(content)
+
+    with HTTPServer(("127.0.0.1", 0), FailingProxy) as proxy:
+        Thread(target=proxy.serve_forever, daemon=True).start()
+        result = run_step(4, f"http://127.0.0.1:{proxy.server_port}/{SOURCE_INDEX}")
+        proxy.shutdown()
+
+    assert (result, failing_paths) == ((0, []), set())
+
+
+def test_incomplete_comparison_has_its_own_exit_status() -> None:
+    assert run_step(4, f"{SOURCE_URL}/migration-absent") == (2, [])
