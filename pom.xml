@@ -44,6 +44,7 @@
     <!-- Off: byte[] components are immutable by convention; objects are compared by identity on
          purpose in caches; enum ordinals index arrays; Netty futures report through the pipeline. -->
     <errorprone.options>-Xep:ArrayRecordComponent:OFF -Xep:ReferenceEquality:OFF -Xep:EnumOrdinal:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:MissingSummary:OFF -Xep:StringSplitter:OFF -XepOpt:NullAway:AnnotatedPackages=wulan</errorprone.options>
+    <httpcore.version>5.4.3</httpcore.version>
   </properties>
 
   <dependencyManagement>

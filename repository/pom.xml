@@ -31,6 +31,12 @@
         </exclusion>
       </exclusions>
     </dependency>
+    <!-- The SDK's HTTP client reports a closed connection with an exception of this library. -->
+    <dependency>
+      <groupId>org.apache.httpcomponents.core5</groupId>
+      <artifactId>httpcore5</artifactId>
+      <version>${httpcore.version}</version>
+    </dependency>
     <!-- The SDK loads this for the role of a Kubernetes service account. -->
     <dependency>
       <groupId>software.amazon.awssdk</groupId>

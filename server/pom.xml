@@ -75,13 +75,13 @@
     <dependency>
       <groupId>org.apache.httpcomponents.core5</groupId>
       <artifactId>httpcore5</artifactId>
-      <version>5.4.3</version>
+      <version>${httpcore.version}</version>
       <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>org.apache.httpcomponents.core5</groupId>
       <artifactId>httpcore5-h2</artifactId>
-      <version>5.4.3</version>
+      <version>${httpcore.version}</version>
       <scope>runtime</scope>
     </dependency>
     <!-- Netty uses this BoringSSL where it loads, and the JDK's TLS elsewhere. -->

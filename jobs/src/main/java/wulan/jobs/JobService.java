@@ -130,7 +130,7 @@ public final class JobService {
     starter.startJob(parameters, rate, detached, authorization, callback);
   }
 
-  /** Answers the clients that wait for a job with a 408 that names its task. The jobs continue. */
+  /** Answers the clients that wait for a job with a 424 that names its task. The jobs continue. */
   public void releaseWaitingClients() {
     waiters.releaseWaiters();
   }

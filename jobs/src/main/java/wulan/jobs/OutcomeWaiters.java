@@ -68,8 +68,8 @@ final class OutcomeWaiters {
       failWaiter(
           waiter.job,
           new Failure(
-                  408,
-                  "timeout_exception",
+                  Failure.CONTINUING_STATUS,
+                  "node_closed_exception",
                   "this node is stopping, and the job continues on another one; do not repeat the request, but get its outcome from /_tasks/"
                       + waiter.job.formatTaskId())
               .withDetail("task", waiter.job.formatTaskId())

@@ -55,9 +55,15 @@ final class FileBlobStore implements BlobStore {
   private static final int IO_BYTES = 1 << 20;
 
   private final Path root;
+  private final MountTable mounts;
 
   FileBlobStore(Path root) {
+    this(root, MountTable.SYSTEM);
+  }
+
+  FileBlobStore(Path root, MountTable mounts) {
     this.root = root;
+    this.mounts = mounts;
   }
 
   @Override
@@ -287,6 +293,8 @@ final class FileBlobStore implements BlobStore {
 
   /** Renaming a directory fails if the target is a directory that has a file. */
   private boolean createRegister(Path directory, String tag, byte[] bytes) throws IOException {
+    // A repository starts with a register, and in a bare mount point it would fill the local disk.
+    mounts.checkMounted(root);
     Path pending = root.resolve("pending-" + tag);
     createDirectory(pending);
     try {

@@ -4,17 +4,20 @@ import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.SocketException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.apache.hc.core5.http.NoHttpResponseException;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseBytes;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
@@ -36,6 +39,9 @@ import wulan.snapshot.repository.BlobStore;
 record S3BlobStore(S3Client client, String bucket, String prefix) implements BlobStore {
   /** The limit of one DeleteObjects request. */
   private static final int MAX_DELETED_KEY_COUNT = 1000;
+
+  /** The SDK pools at most 50 connections, and tries three of them in a call. */
+  private static final int MAX_REPEAT_COUNT = 17;
 
   private interface Call<T> {
     T runCall() throws IOException;
@@ -93,7 +99,7 @@ record S3BlobStore(S3Client client, String bucket, String prefix) implements Blo
 
   @Override
   public SortedMap<String, Long> listBlobs(String directory) throws IOException {
-    String keyPrefix = prefix + directory + "/";
+    String keyPrefix = directory.isEmpty() ? prefix : prefix + directory + "/";
     return callServer(
         directory,
         () -> {
@@ -196,11 +202,33 @@ record S3BlobStore(S3Client client, String bucket, String prefix) implements Blo
         () -> new ByteArrayInputStream(bytes, 0, length), length, "application/octet-stream");
   }
 
+  /**
+   * A server or a proxy can close any number of pooled connections without notice, as MinIO does
+   * after a 412. Each attempt finds and discards one of them.
+   */
+  private static <T> T repeatOnClosedConnections(Call<T> call) throws IOException {
+    for (int repeatCount = 0; ; repeatCount++) {
+      try {
+        return call.runCall();
+      } catch (SdkClientException exception) {
+        if (repeatCount == MAX_REPEAT_COUNT || !isClosedConnection(exception.getCause())) {
+          throw exception;
+        }
+      }
+    }
+  }
+
+  /** A reset is a plain {@link SocketException}, and its subclasses report a failure to connect. */
+  private static boolean isClosedConnection(@Nullable Throwable cause) {
+    return cause instanceof NoHttpResponseException
+        || (cause != null && cause.getClass() == SocketException.class);
+  }
+
   /** The text of a server's error can quote the request's credentials, so only its code is kept. */
   private <T> T callServer(String name, Call<T> call) throws IOException {
     String subject = "s3://" + bucket + "/" + prefix + name;
     try {
-      return call.runCall();
+      return repeatOnClosedConnections(call);
     } catch (NoSuchKeyException _) {
       throw new NoSuchFileException(subject);
     } catch (S3Exception exception) {

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -106,6 +107,25 @@ class BlobStoreTest {
     assertThat(store.listBlobs("snapshots")).containsOnlyKeys("blob");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"fs", "memory-s3", "s3"})
+  void listsTheTopDirectory(String type) throws IOException {
+    BlobStore store = openStore(type, "backups");
+    store.writeBlob("marker", new byte[1], 1);
+    store.writeBlob("snapshots/blob", new byte[1], 1);
+
+    assertThat(store.listBlobs("")).containsOnlyKeys("marker");
+  }
+
+  @Test
+  void repeatsACallUntilItHasUsedUpTheClosedConnections() throws IOException {
+    BlobStore store = memoryServer.openStore();
+    store.writeBlob("blob", new byte[1], 1);
+    memoryServer.droppedRequestCount.set(10);
+
+    assertThat(store.readBlob("blob")).hasSize(1);
+  }
+
   @Test
   void distinguishesABrokenConnectionFromAShortBlob() throws IOException {
     BlobStore store = memoryServer.openStore();
@@ -145,6 +165,28 @@ class BlobStoreTest {
 
     assertThat(directory.resolve("root/reserve").toFile().length()).isGreaterThan(bytes.length);
     assertThat(store.readRegister("root").bytes()).isEqualTo(bytes);
+  }
+
+  @Test
+  void startsNoRepositoryInABareMountPoint() throws IOException {
+    Path mountPoint = Files.createDirectory(directory.resolve("daily backups"));
+    String entry = "nas:/backups\t" + directory + "/daily\\040backups/ nfs defaults 0 0\n";
+    String rootEntry = "/dev/sda1 / ext4 defaults 0 1\n";
+    MountTable mounts =
+        new MountTable(
+            Files.writeString(
+                directory.resolve("fstab"), rootEntry + "#old " + directory + " nfs\n" + entry),
+            Files.writeString(directory.resolve("mounts"), rootEntry));
+    BlobStore store = new FileBlobStore(mountPoint.resolve("market"), mounts);
+
+    assertThatThrownBy(() -> store.replaceRegister("root", null, new byte[1]))
+        .hasMessageContaining(mountPoint + ", which is not mounted");
+    assertThat(mountPoint).isEmptyDirectory();
+    BlobStore localStore = new FileBlobStore(directory.resolve("daily backups-2"), mounts);
+    assertThat(localStore.replaceRegister("root", null, new byte[1])).isTrue();
+
+    Files.writeString(mounts.activeMounts(), rootEntry + entry);
+    assertThat(store.replaceRegister("root", null, new byte[1])).isTrue();
   }
 
   @Test

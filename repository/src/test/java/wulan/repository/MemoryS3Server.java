@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
@@ -37,6 +38,9 @@ final class MemoryS3Server implements AutoCloseable {
 
   /** Whether one byte of each request body is inverted before the server reads it. */
   volatile boolean corruptsBodies;
+
+  /** How many of the next requests get a closed connection instead of a response. */
+  final AtomicInteger droppedRequestCount = new AtomicInteger();
 
   MemoryS3Server() throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
@@ -65,6 +69,9 @@ final class MemoryS3Server implements AutoCloseable {
     try (exchange) {
       String key = exchange.getRequestURI().getPath().replaceFirst("^/" + BUCKET + "/?", "");
       byte[] body = exchange.getRequestBody().readAllBytes();
+      if (droppedRequestCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0) {
+        return;
+      }
       if (corruptsBodies && body.length > 0) {
         body[0] ^= -1;
       }

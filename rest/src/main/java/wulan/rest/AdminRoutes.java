@@ -53,7 +53,8 @@ public final class AdminRoutes {
       String luceneVersion,
       long maxBodyBytes) {
     NodeStats.registerHandler(context);
-    router.registerRoute("GET,HEAD", null, new ReadinessHandler(context), ReadinessHandler.PATH);
+    router.registerRoute(
+        "GET,HEAD,OPTIONS", null, new ReadinessHandler(context), ReadinessHandler.PATH);
     router.registerRoute("GET,HEAD", null, new InfoHandler(context, nodeName, luceneVersion), "/");
     router.registerRoute(
         "GET",

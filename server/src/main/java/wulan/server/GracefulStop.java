@@ -195,6 +195,7 @@ record GracefulStop(
           services.getJobService().releaseWaitingClients();
           services.getSnapshotService().releaseWaitingClients();
         });
+    requests.abortReads();
     waitWhile(() -> !closed.isDone(), RELEASE_NANOS);
     if (!closed.isDone()) {
       LOG.warn("finishing client requests did not complete");

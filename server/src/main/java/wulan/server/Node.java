@@ -96,9 +96,12 @@ public final class Node implements Closeable {
     RequestGuard guard =
         security == null
             ? new OriginGuard(
-                NodeOptions.isLoopback(options.getHttpBindAddress()), _ -> Authorizer.UNRESTRICTED)
+                NodeOptions.isLoopback(options.getHttpBindAddress()),
+                false,
+                _ -> Authorizer.UNRESTRICTED)
             : new OriginGuard(
                 false,
+                true,
                 ReadinessHandler.exemptProbe(
                     new CredentialGuard(security::getAdminSecretHash, assembly.getClusterView())));
     if (security != null) {

@@ -8,6 +8,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -192,10 +193,32 @@ class GracefulStopTest {
       TestCluster.waitUntil(
           () -> cluster.sendRequest("GET", "/listings/_doc/1", null).status() == 200);
 
-      cluster.stopNodeGracefully(1);
+      String taskId =
+          cluster
+              .sendOk("GET", "/_tasks?group_by=parents&actions=*byquery", null)
+              .path("tasks")
+              .fieldNames()
+              .next();
+      try (Socket taskWaiter =
+          new Socket(cluster.getUri(1).getHost(), cluster.getUri(1).getPort())) {
+        // The response to the first of two pipelined requests shows that the second was received.
+        taskWaiter.setSoTimeout(120_000);
+        taskWaiter
+            .getOutputStream()
+            .write(
+                ("HEAD / HTTP/1.1\r\nHost: localhost\r\n\r\nGET /_tasks/"
+                        + taskId
+                        + "?wait_for_completion=true&timeout=1h HTTP/1.1\r\nHost: localhost\r\n\r\n")
+                    .getBytes(StandardCharsets.UTF_8));
+        assertThat(taskWaiter.getInputStream().read()).isEqualTo('H');
 
+        cluster.stopNodeGracefully(1);
+
+        assertThat(new String(taskWaiter.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+            .contains("HTTP/1.1 503", "this node is stopping");
+      }
       assertThat(write.get().status()).isEqualTo(201);
-      assertThat(job.get().status()).isEqualTo(408);
+      assertThat(job.get().status()).isEqualTo(424);
       cluster.sendOk("GET", "/_tasks/" + job.get().parseJson().at("/error/task").asText(), null);
     }
   }
@@ -256,10 +279,26 @@ class GracefulStopTest {
       cluster.stopNodeGracefully(1);
 
       for (TestCluster.Response response : List.of(snapshot.get(), restore.get())) {
-        assertThat(response.status()).as(response.body()).isEqualTo(408);
+        assertThat(response.status()).as(response.body()).isEqualTo(424);
         assertThat(response.body()).contains("/_snapshot/_progress");
       }
       assertThat(cluster.sendOk("GET", "/_snapshot/_progress", null).path("runs")).hasSize(2);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"OPTIONS, /_ready", "GET, /_ready?pretty", "GET, /_ready/"})
+  void reportsReadinessAndGrantsTheGracePeriodToEachKindOfProbe(String method, String path)
+      throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 1, "--shutdown-grace", "2s")) {
+      TestCluster.waitUntil(() -> cluster.sendRequest(method, path, null).status() == 200);
+      assertThat(cluster.sendRequest(method, path, null).body()).contains("status");
+      long startNanos = System.nanoTime();
+
+      cluster.stopNodeGracefully(0);
+
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isGreaterThan(Duration.ofSeconds(2));
     }
   }
 }

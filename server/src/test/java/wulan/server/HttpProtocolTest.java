@@ -137,4 +137,17 @@ class HttpProtocolTest {
         .contains("location: /listings/_doc/a%2F%0D%0Ab?routing=c%20d\r\n");
     assertThat(sendBytes(creation)).doesNotContain("location:");
   }
+
+  @Test
+  void namesNoEncodingInTheResponseToAHeadRequest() throws IOException {
+    cluster.sendOk(
+        "PUT", "/listings/_doc/large", "{\"title\":\"" + "sepeda ".repeat(9_000) + "\"}");
+    String headers = "Accept-Encoding: gzip\r\n";
+
+    assertThat(sendRequest("GET /listings/_doc/large", headers))
+        .containsIgnoringCase("content-encoding");
+    assertThat(sendRequest("HEAD /listings/_doc/large", headers))
+        .startsWith("HTTP/1.1 200")
+        .doesNotContainIgnoringCase("content-encoding");
+  }
 }

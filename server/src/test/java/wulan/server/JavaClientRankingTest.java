@@ -9,7 +9,6 @@ import java.util.Map;
 import org.apache.hc.core5.http.HttpHost;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opensearch.client.json.JsonData;
 import org.opensearch.client.json.jackson.JacksonJsonpMapper;
 import org.opensearch.client.opensearch.OpenSearchClient;
@@ -64,7 +63,6 @@ class JavaClientRankingTest {
   }
 
   @Test
-  @ExpectedToFail("The client requires figures that a node does not measure.")
   void parsesTheNodeStatistics(@TempDir Path directory) throws IOException {
     try (TestCluster cluster = new TestCluster(directory, 1);
         OpenSearchTransport transport = createTransport(cluster)) {
@@ -73,7 +71,6 @@ class JavaClientRankingTest {
   }
 
   @Test
-  @ExpectedToFail("The client requires a boolean as the default of index.knn.")
   void parsesTheDefaultSettingsOfAnIndexWithVectors(@TempDir Path directory) throws IOException {
     try (TestCluster cluster = new TestCluster(directory, 1);
         OpenSearchTransport transport = createTransport(cluster)) {

@@ -3,6 +3,8 @@ package wulan.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.OutputStream;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -14,11 +16,15 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import wulan.runtime.network.NodeAddress;
 import wulan.server.launcher.Manifest;
 import wulan.server.launcher.NodeClient;
@@ -105,6 +111,9 @@ class SecurityTest extends SecureClusterFixture {
     NodeClient.Response existing = sendRequest(key, "PUT", "/feed-1", null);
     assertThat(existing.body().at("/error/type").asText())
         .isEqualTo("resource_already_exists_exception");
+    assertThat(sendRequest(key, "PUT", "/feed", null).body())
+        .isEqualTo(sendRequest(adminCredential, "PUT", "/feed", null).body());
+    assertThat(sendRequest(key, "PUT", "/other", null).status()).isEqualTo(403);
     assertThat(sendRequest(key, "PUT", "/feed-2", null).status()).isEqualTo(403);
     assertThat(sendRequest(adminCredential, "HEAD", "/feed-2", null).status()).isEqualTo(404);
     assertThat(sendRequest(key, "GET", "/_alias/feed", null).body().toString())
@@ -351,5 +360,55 @@ class SecurityTest extends SecureClusterFixture {
     options.roles = Set.of(NodeOptions.Role.MASTER);
     options.httpBindAddress = new NodeAddress("0.0.0.0", 9200);
     assertThatThrownBy(options::validateOptions).hasMessageContaining("--insecure");
+  }
+
+  @Test
+  void refusesThePlainHttpOriginOfItsOwnHost() throws Exception {
+    startCluster(1);
+    URI uri = URI.create(manifest.nodes().getFirst().http());
+    SSLContext context =
+        SecurityDirectory.createClientContext(authority.getNodeDirectory().getCaCertificate());
+
+    for (String scheme : List.of("http", "https")) {
+      try (Socket socket = context.getSocketFactory().createSocket(uri.getHost(), uri.getPort())) {
+        String request =
+            "GET /_ready HTTP/1.1\r\nHost: search\r\nOrigin: %s://search\r\nConnection: close\r\n\r\n";
+        socket
+            .getOutputStream()
+            .write(request.replace("%s", scheme).getBytes(StandardCharsets.UTF_8));
+        String response =
+            new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+
+        assertThat(response.startsWith("HTTP/1.1 403"))
+            .as(response)
+            .isEqualTo(scheme.equals("http"));
+      }
+    }
+  }
+
+  /** The second text is a valid preamble that no TLS handshake follows. */
+  @ParameterizedTest
+  @ValueSource(strings = {"GET / ", "WULN\2\0GET / HTTP/1.1"})
+  void limitsTheWarningsAboutForeignTransportConnections(String text) throws Exception {
+    startCluster(1);
+    NodeProcess node = manifest.nodes().getFirst();
+    URI uri = URI.create("tcp://" + node.transport());
+    long startNanos = System.nanoTime();
+
+    for (int count = 0; count < 200; count++) {
+      try (Socket socket = new Socket(uri.getHost(), uri.getPort())) {
+        socket.getOutputStream().write(text.getBytes(StandardCharsets.UTF_8));
+        socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+      }
+    }
+
+    long windowCount = Duration.ofNanos(System.nanoTime() - startNanos).toSeconds() + 1;
+    Callable<Long> countWarnings =
+        () ->
+            Files.readAllLines(Path.of(node.logFile().toString())).stream()
+                .filter(line -> line.contains("closing the connection"))
+                .count();
+    TestCluster.waitUntil(() -> countWarnings.call() > 0);
+    assertThat(countWarnings.call()).isLessThanOrEqualTo(10 * windowCount);
   }
 }

@@ -251,7 +251,8 @@ final class Connection extends ByteToMessageDecoder {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (!(cause instanceof IOException)) {
-      LOG.warn(
+      network.peerWarnings.logWarning(
+          LOG,
           "closing the connection with {}: {}{}",
           context.channel().remoteAddress(),
           // The message of this exception is a hex dump of the peer's bytes.
@@ -296,7 +297,8 @@ final class Connection extends ByteToMessageDecoder {
       message = MessageTypes.CODEC.readLastValue(reader);
     } catch (UnsupportedFormatException exception) {
       if (!closed) {
-        LOG.warn(
+        network.peerWarnings.logWarning(
+            LOG,
             "closing the connection with {}: {}; its cluster has finalized an upgrade, so this node needs the newer release",
             sender.address(),
             exception.getMessage());
@@ -312,8 +314,11 @@ final class Connection extends ByteToMessageDecoder {
       if (exception instanceof MessageTypes.UnregisteredTypeException && failedReply != null) {
         LOG.debug("dropping a reply from {} to an earlier process", sender.address());
       } else {
-        LOG.warn(
-            "dropping an undecodable message from {}: {}", sender.address(), exception.toString());
+        network.peerWarnings.logWarning(
+            LOG,
+            "dropping an undecodable message from {}: {}",
+            sender.address(),
+            exception.toString());
       }
       if (failedReply != null) {
         network.scheduler.runTask(() -> network.dispatchMessage(sender, failedReply));
@@ -335,7 +340,8 @@ final class Connection extends ByteToMessageDecoder {
   private void refuseOldVersion(NodeIdentity sender, int version) {
     if (!oldVersionRefused) {
       oldVersionRefused = true;
-      LOG.warn(
+      network.peerWarnings.logWarning(
+          LOG,
           "dropping messages of format version {} from {}; unless its cluster has finalized release 0.4.0, stop all nodes and start them on this release",
           version,
           sender.address());

@@ -48,6 +48,7 @@ public final class LaneNetwork implements Network {
   final NodeIdentity identity;
   final NodeFormat format;
   final LoopScheduler scheduler;
+  final PeerWarnings peerWarnings = new PeerWarnings();
 
   /** If set, every message is encoded here and written at once, as suits a lane of large ones. */
   final @Nullable BinaryWriter sharedWriter;

@@ -61,16 +61,20 @@ final class Preamble extends SimpleChannelInboundHandler<ByteBuf> {
     int lane = received.readUnsignedByte();
     Channel channel = context.channel();
     if (magic != MAGIC || version != PROTOCOL_VERSION || lane >= Lane.Kind.values().length) {
-      LOG.warn(
-          "closing the connection from {}: {}",
-          channel.remoteAddress(),
-          magic != MAGIC
-              ? "it does not speak the transport protocol"
-              : "it has protocol version "
-                  + version
-                  + ", but this release speaks version "
-                  + PROTOCOL_VERSION
-                  + "; release 0.1.0 speaks version 1, and upgrading from it needs all nodes to be stopped first");
+      transport
+          .getNetwork(Lane.Kind.CONTROL)
+          .peerWarnings
+          .logWarning(
+              LOG,
+              "closing the connection from {}: {}",
+              channel.remoteAddress(),
+              magic != MAGIC
+                  ? "it does not speak the transport protocol"
+                  : "it has protocol version "
+                      + version
+                      + ", but this release speaks version "
+                      + PROTOCOL_VERSION
+                      + "; release 0.1.0 speaks version 1, and upgrading from it needs all nodes to be stopped first");
       channel.close();
       return;
     }

@@ -57,9 +57,6 @@ public final class IndexCreation {
   static void checkName(ClusterState state, String name) {
     IndexNames.validateIndexName(name);
     IndexNames.checkNotExisting(state, name);
-    if (state.aliasIndices().containsKey(name)) {
-      throw IndexNames.createInvalidIndexName(name, "already exists as alias");
-    }
   }
 
   /** Adds an index to {@code trial}, which the caller discards if this throws. */

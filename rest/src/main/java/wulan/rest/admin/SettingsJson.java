@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import wulan.dsl.json.JsonFields;
@@ -27,6 +28,13 @@ public final class SettingsJson {
 
   /** Renders {@code settings} with dotted keys if {@code flat}, and else as nested objects. */
   public static ObjectNode renderSettings(Settings settings, boolean flat) {
+    return renderSettings(settings, flat, Set.of());
+  }
+
+  /**
+   * As above, but nests no key below one of {@code scalarKeys}, where typed clients expect a value.
+   */
+  public static ObjectNode renderSettings(Settings settings, boolean flat, Set<String> scalarKeys) {
     ObjectNode root = Json.createObject();
     settings
         .values()
@@ -37,7 +45,10 @@ public final class SettingsJson {
               int dotIndex;
               while (!flat && (dotIndex = remainingKey.indexOf('.')) > 0) {
                 String name = remainingKey.substring(0, dotIndex);
-                if (parent.has(name) && !parent.get(name).isObject()) {
+                String parentKey =
+                    key.substring(0, key.length() - remainingKey.length() + dotIndex);
+                if (scalarKeys.contains(parentKey)
+                    || (parent.has(name) && !parent.get(name).isObject())) {
                   break;
                 }
                 parent = parent.withObjectProperty(name);

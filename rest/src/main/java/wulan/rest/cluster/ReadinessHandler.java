@@ -2,6 +2,7 @@ package wulan.rest.cluster;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.regex.Pattern;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.http.Authorizer;
 import wulan.rest.http.RequestGuard;
@@ -13,13 +14,14 @@ import wulan.state.ClusterState;
 import wulan.state.node.NodeInfo;
 
 /**
- * {@code GET} and {@code HEAD /_ready}: tells a load balancer at once whether this node serves
- * clients. Once its {@link StartupGate} is open, that depends on its state lease and its slow mark,
- * and it needs neither a master nor any shard. The response names no index or node, because it
- * needs no credential.
+ * {@code GET}, {@code HEAD} and {@code OPTIONS /_ready}: tells a load balancer at once whether this
+ * node serves clients. Once its {@link StartupGate} is open, that depends on its state lease and
+ * its slow mark, and it needs neither a master nor any shard. The response names no index or node,
+ * because it needs no credential.
  */
 public final class ReadinessHandler implements RestHandler {
   public static final String PATH = "/_ready";
+  private static final Pattern PROBE_URI = Pattern.compile(PATH + "/?(\\?.*)?");
 
   private final AdminContext context;
   private final StartupGate gate;
@@ -35,7 +37,8 @@ public final class ReadinessHandler implements RestHandler {
    */
   public static RequestGuard exemptProbe(RequestGuard guard) {
     return request ->
-        request.uri().equals(PATH) && request.method().name().matches("GET|HEAD")
+        PROBE_URI.matcher(request.uri()).matches()
+                && request.method().name().matches("GET|HEAD|OPTIONS")
             ? Authorizer.ANONYMOUS
             : guard.admitRequest(request);
   }

@@ -15,15 +15,18 @@ public final class ActiveRequests {
   /** The event on which a connection closes, unless it is receiving or answering a request. */
   static final Object CLOSE_IF_IDLE = new Object();
 
+  /** The event on which a connection answers its active request with a 503, if that only reads. */
+  static final Object ABORT_READ = new Object();
+
   private final ChannelGroup connections = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
-  private final String probeUri;
+  private final String probePath;
   private volatile long requestNanos = System.nanoTime() - Units.MAX_NANOS;
   private volatile long probeNanos = requestNanos;
   private volatile boolean draining;
 
-  /** {@code probeUri} is the one with which load balancers check the node. */
-  public ActiveRequests(String probeUri) {
-    this.probeUri = probeUri;
+  /** {@code probePath} is the route with which load balancers check the node. */
+  public ActiveRequests(String probePath) {
+    this.probePath = probePath;
   }
 
   /** Makes every further response close its connection. */
@@ -51,6 +54,11 @@ public final class ActiveRequests {
     return connections.newCloseFuture();
   }
 
+  /** Answers each unanswered read with a 503, so that its client repeats it on another node. */
+  public void abortReads() {
+    connections.forEach(channel -> channel.pipeline().fireUserEventTriggered(ABORT_READ));
+  }
+
   boolean isDraining() {
     return draining;
   }
@@ -59,8 +67,8 @@ public final class ActiveRequests {
     connections.add(channel);
   }
 
-  void recordRequest(String uri) {
-    if (uri.equals(probeUri)) {
+  void recordRequest(String routePath) {
+    if (routePath.equals(probePath)) {
       probeNanos = System.nanoTime();
     } else {
       requestNanos = System.nanoTime();

@@ -75,7 +75,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event != ActiveRequests.CLOSE_IF_IDLE) {
+    if (event == ActiveRequests.ABORT_READ) {
+      if (activeExchange != null) {
+        activeExchange.abortIfRead();
+      }
+    } else if (event != ActiveRequests.CLOSE_IF_IDLE) {
       context.fireUserEventTriggered(event);
     } else if (activeExchange == null && receivingExchange == null && deferredMessages.isEmpty()) {
       context.close();
@@ -242,7 +246,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (exchange != null) {
       activeExchange = exchange;
       timer.stopTimeout();
-      server.activeRequests().recordRequest(exchange.getRequest().uri());
+      server.activeRequests().recordRequest(exchange.getRoutePath());
       exchange.executeRequest(
           context.executor(),
           context.alloc(),

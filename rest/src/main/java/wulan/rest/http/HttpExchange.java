@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.runtime.Callback;
+import wulan.runtime.Failure;
 import wulan.runtime.WulanException;
 import wulan.runtime.memory.FairShares;
 import wulan.runtime.memory.MemoryBudget;
@@ -54,6 +55,11 @@ final class HttpExchange {
   /** The paths on which a POST only reads. */
   private static final Pattern READ_PATH = Pattern.compile("/[^/]+/_(search|msearch|mget)/?");
 
+  /** The routes on which a POST changes no document, though it can open a scroll. */
+  private static final Pattern POST_READ_ROUTE =
+      Pattern.compile(
+          "(/\\{index})?/_(search|msearch|mget|count|m?termvectors|explain|validate)(/(\\{id}|query))?");
+
   private static final AsciiString OPAQUE_ID = AsciiString.cached("X-Opaque-Id");
 
   private final HttpServer server;
@@ -72,6 +78,7 @@ final class HttpExchange {
   private Authorizer authorizer = Authorizer.ANONYMOUS;
   private ResponseFormat format = ResponseFormat.DEFAULT;
   private @Nullable WulanException failure;
+  private @Nullable Consumer<RestResponse> responder;
   private volatile boolean cancelled;
 
   HttpExchange(
@@ -98,6 +105,11 @@ final class HttpExchange {
 
   HttpRequest getRequest() {
     return request;
+  }
+
+  /** Returns the path template of the request's route, or an empty string if it has none. */
+  String getRoutePath() {
+    return route == null ? "" : route.path();
   }
 
   /** Returns the refusal of the headers if the next state lease can lift it, or null. */
@@ -163,6 +175,7 @@ final class HttpExchange {
                     });
           }
         };
+    responder = respond;
     Consumer<WulanException> fail =
         cause -> respond.accept(RestResponse.ofFailure(cause.getFailure()));
     Callback<RestResponse> callback =
@@ -187,6 +200,22 @@ final class HttpExchange {
                   parameters,
                   server.dataLoop(),
                   callback.onResult(_ -> connectionLoop.execute(start))));
+    }
+  }
+
+  /** Answers an executing read with a 503, unless it has a response. Connection loop only. */
+  void abortIfRead() {
+    if (request.method().equals(HttpMethod.GET)
+        || request.method().equals(HttpMethod.HEAD)
+        || POST_READ_ROUTE.matcher(getRoutePath()).matches()) {
+      requireNonNull(responder)
+          .accept(
+              RestResponse.ofFailure(
+                  new Failure(
+                      503,
+                      "node_closed_exception",
+                      "this node is stopping; send the request to another node")));
+      cancelRequest();
     }
   }
 
@@ -354,7 +383,7 @@ final class HttpExchange {
         .onRequestCompleted(
             new CompletedRequest(
                 request.method().name(),
-                route == null ? "" : route.path(),
+                getRoutePath(),
                 route == null ? null : route.access(),
                 request.uri(),
                 firstIndex,
@@ -389,11 +418,7 @@ final class HttpExchange {
 
   private WulanException convertException(Throwable exception) {
     if (!(exception instanceof WulanException)) {
-      LOG.error(
-          "{} {} failed unexpectedly",
-          request.method(),
-          route == null ? "" : route.path(),
-          exception);
+      LOG.error("{} {} failed unexpectedly", request.method(), getRoutePath(), exception);
     }
     return WulanException.convertException(exception);
   }

@@ -10,8 +10,11 @@ import wulan.runtime.WulanException;
  * Keeps web pages of other origins out. {@code Origin} must match {@code Host}, and an
  * unauthenticated node on a loopback address accepts only a loopback {@code Host}, which defeats
  * DNS rebinding.
+ *
+ * @param tls whether the node serves HTTPS. One that does not can be behind a proxy that does.
  */
-public record OriginGuard(boolean loopback, RequestGuard nextGuard) implements RequestGuard {
+public record OriginGuard(boolean loopback, boolean tls, RequestGuard nextGuard)
+    implements RequestGuard {
   private static final AsciiString FETCH_SITE = AsciiString.cached("sec-fetch-site");
   private static final Pattern LOOPBACK_HOST =
       Pattern.compile("(?i)(localhost|127(\\.\\d{1,3}){3}|\\[::1])(:\\d+)?");
@@ -38,12 +41,16 @@ public record OriginGuard(boolean loopback, RequestGuard nextGuard) implements R
     }
     String origin = request.headers().get(HttpHeaderNames.ORIGIN);
     if (origin != null
-        && !origin.equalsIgnoreCase("http://" + host)
+        && (tls || !origin.equalsIgnoreCase("http://" + host))
         && !origin.equalsIgnoreCase("https://" + host)) {
       throw new WulanException(
           403,
           "security_exception",
-          "Origin header [" + origin + "] does not match the Host header [" + host + "]");
+          "Origin header ["
+              + origin
+              + "] does not match the scheme and the Host header ["
+              + host
+              + "]");
     }
     // An image, a frame or a script sends a GET without Origin. A link that the user follows is
     // safe.

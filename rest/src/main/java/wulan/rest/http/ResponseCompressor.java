@@ -3,6 +3,7 @@ package wulan.rest.http;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -26,6 +27,7 @@ final class ResponseCompressor {
       throws IOException {
     ByteBuf content = response.content();
     if (content.readableBytes() < MIN_COMPRESSED_BYTES
+        || request.method().equals(HttpMethod.HEAD) // A client would inflate the absent body.
         || !ACCEPTS_GZIP
             .matcher(request.headers().get(HttpHeaderNames.ACCEPT_ENCODING, ""))
             .find()) {

@@ -152,7 +152,7 @@ public final class RestRouter {
   /** Returns the value of the {@code Allow} header for {@code rawPath}. */
   String listAllowedMethods(String rawPath) {
     Set<String> allowedMethods = new TreeSet<>();
-    searchRoute(root, "OPTIONS", splitPath(rawPath), 0, allowedMethods);
+    searchRoute(root, "", splitPath(rawPath), 0, allowedMethods);
     return String.join(",", allowedMethods);
   }
 

@@ -3,6 +3,7 @@ package wulan.rest.indices;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -66,11 +67,15 @@ public record GetIndexHandler(AdminContext context, List<Section> sections) impl
                       DateFormat.DEFAULT.formatMillis(
                           IndexSettings.CREATION_DATE.getValue(settings)));
             }
-            json.set("settings", renderMatches(settings, keyPatterns, flat));
+            json.set("settings", renderMatches(settings, keyPatterns, flat, Set.of()));
             if (includeDefaults) {
               json.set(
                   "defaults",
-                  renderMatches(IndexSettings.REGISTRY.listDefaults(settings), keyPatterns, flat));
+                  renderMatches(
+                      IndexSettings.REGISTRY.listDefaults(settings),
+                      keyPatterns,
+                      flat,
+                      settings.values().keySet()));
             }
           }
           return json;
@@ -109,9 +114,9 @@ public record GetIndexHandler(AdminContext context, List<Section> sections) impl
   }
 
   private static ObjectNode renderMatches(
-      Settings settings, List<String> keyPatterns, boolean flat) {
+      Settings settings, List<String> keyPatterns, boolean flat, Set<String> scalarKeys) {
     SortedMap<String, JsonNode> matches = new TreeMap<>(settings.values());
     matches.keySet().removeIf(key -> !IndexParameters.matchName(keyPatterns, key));
-    return SettingsJson.renderSettings(new Settings(matches), flat);
+    return SettingsJson.renderSettings(new Settings(matches), flat, scalarKeys);
   }
 }

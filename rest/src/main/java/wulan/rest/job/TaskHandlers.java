@@ -34,9 +34,7 @@ record TaskHandlers(
 
   RestHandler.Action prepareList(RestRequest request) {
     Selector selector = Selector.parseFilters(request);
-    String grouping =
-        WriteSpec.parseChoice(
-            "group_by", request.getString("group_by", "nodes"), "nodes", "parents", "none");
+    String grouping = parseGrouping(request);
     request.getBoolean("detailed", false); // Every task has its details.
     // A search is listed while it runs, so waiting for none would not end on a busy cluster.
     return preparePoll(
@@ -70,6 +68,7 @@ record TaskHandlers(
   RestHandler.Action prepareRethrottle(RestRequest request) {
     Selector selector = Selector.parseId(request);
     double rate = JobRequestParser.parseRate(request.getRequiredString("requests_per_second"));
+    String grouping = parseGrouping(request);
     return callback ->
         finder.findTasks(
             selector,
@@ -92,8 +91,13 @@ record TaskHandlers(
                           finder.findTasks(
                               selector,
                               callback,
-                              result -> respond(callback, renderList(result, "nodes")))));
+                              result -> respond(callback, renderList(result, grouping)))));
             });
+  }
+
+  private static String parseGrouping(RestRequest request) {
+    return WriteSpec.parseChoice(
+        "group_by", request.getString("group_by", "nodes"), "nodes", "parents", "none");
   }
 
   private RestHandler.Action preparePoll(

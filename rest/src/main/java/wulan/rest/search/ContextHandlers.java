@@ -6,6 +6,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import wulan.coordinator.search.SearchCoordinator;
 import wulan.coordinator.search.SearchScope;
@@ -25,6 +27,9 @@ import wulan.runtime.WulanException;
 
 /** Continues and clears scrolls, and opens, lists and closes points in time. */
 final class ContextHandlers {
+  private static final Pattern DECIMAL_DURATION =
+      Pattern.compile("(\\d{1,18}(?:\\.\\d)?)(ms|[smhd])");
+
   private final SearchCoordinator coordinator;
 
   ContextHandlers(SearchCoordinator coordinator) {
@@ -74,7 +79,7 @@ final class ContextHandlers {
     long keepAliveNanos = Units.parseNanos("keep_alive", request.getRequiredString("keep_alive"));
     request.getBoolean(
         "allow_partial_pit_creation", true); // Allows, but does not require, a missing shard.
-    checkBodyRepeatsUrl(request);
+    checkBodyRepeatsUrl(request, keepAliveNanos);
     return callback ->
         coordinator.openPointInTime(
             scope,
@@ -156,19 +161,31 @@ final class ContextHandlers {
   }
 
   /** The high-level REST client sends the parameters of a point in time as its body too. */
-  private static void checkBodyRepeatsUrl(RestRequest request) {
+  private static void checkBodyRepeatsUrl(RestRequest request, long keepAliveNanos) {
     request
         .getJsonBody()
         .forEachEntry(
             (key, value) -> {
               List<String> texts = JsonOptions.toList(value, JsonNode::asText);
               List<String> urlTexts = request.getList(key.equals("indices") ? "index" : key);
-              if (!Set.copyOf(texts).equals(Set.copyOf(urlTexts))) {
+              if (!Set.copyOf(texts).equals(Set.copyOf(urlTexts))
+                  && !(key.equals("keep_alive")
+                      && isRoundedDuration(value.asText(), keepAliveNanos))) {
                 throw WulanException.createIllegalArgument(
                     "the body of this request can only repeat its URL, but [%s] was %s in the body and %s in the URL"
                         .formatted(key, texts, urlTexts));
               }
             });
+  }
+
+  /** That client truncates a duration in a body to a tenth of its largest unit, as in 1.6m. */
+  private static boolean isRoundedDuration(String text, long nanos) {
+    Matcher duration = DECIMAL_DURATION.matcher(text);
+    if (!duration.matches()) {
+      return false;
+    }
+    double unitCount = (double) nanos / Units.parseNanos("keep_alive", "1" + duration.group(2));
+    return Math.abs(unitCount - Double.parseDouble(duration.group(1))) <= 0.101;
   }
 
   private static ContextId parseAuthorizedId(RestRequest request, String text) {

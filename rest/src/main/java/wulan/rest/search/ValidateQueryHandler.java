@@ -1,7 +1,6 @@
 package wulan.rest.search;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import org.jspecify.annotations.Nullable;
 import wulan.coordinator.search.SearchCoordinator;
 import wulan.coordinator.search.SearchRequest;
 import wulan.rest.http.RestHandler;
@@ -31,7 +30,7 @@ record ValidateQueryHandler(SearchCoordinator coordinator, DocumentLookups looku
       if (!isInvalidQuery(refusal.getFailure())) {
         throw refusal;
       }
-      return callback -> callback.onSuccess(createResponse(refusal.getFailure(), explains));
+      return callback -> callback.onSuccess(createRefusal(refusal.getFailure(), explains));
     }
   }
 
@@ -50,10 +49,14 @@ record ValidateQueryHandler(SearchCoordinator coordinator, DocumentLookups looku
             search,
             request::isCancelled,
             Callback.createCallback(
-                _ -> callback.onSuccess(createResponse(null, explains)),
+                response ->
+                    callback.onSuccess(
+                        RestResponse.ofJson(
+                            200,
+                            renderResult(true, response.shardCount(), response.failures().size()))),
                 refusal -> {
                   if (isInvalidQuery(refusal.getFailure())) {
-                    callback.onSuccess(createResponse(refusal.getFailure(), explains));
+                    callback.onSuccess(createRefusal(refusal.getFailure(), explains));
                   } else {
                     callback.onFailure(refusal);
                   }
@@ -64,9 +67,19 @@ record ValidateQueryHandler(SearchCoordinator coordinator, DocumentLookups looku
     return failure.status() == 400 && !failure.type().equals("index_closed_exception");
   }
 
-  private static RestResponse createResponse(@Nullable Failure failure, boolean explains) {
-    ObjectNode json = Json.createObject().put("valid", failure == null);
-    if (explains && failure != null) {
+  private static ObjectNode renderResult(boolean valid, int shardCount, int failedCount) {
+    ObjectNode json = Json.createObject();
+    json.putObject("_shards")
+        .put("total", shardCount)
+        .put("successful", shardCount - failedCount)
+        .put("failed", failedCount);
+    return json.put("valid", valid);
+  }
+
+  /** The first refusal decides, so the response counts no shard. */
+  private static RestResponse createRefusal(Failure failure, boolean explains) {
+    ObjectNode json = renderResult(false, 0, 0);
+    if (explains) {
       StringBuilder error = new StringBuilder(failure.reason());
       for (Failure cause = failure.cause(); cause != null; cause = cause.cause()) {
         error.append(": ").append(cause.reason());

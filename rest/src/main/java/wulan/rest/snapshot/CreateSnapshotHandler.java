@@ -33,8 +33,14 @@ record CreateSnapshotHandler(AdminContext context, SnapshotService service) impl
   public Action prepareAction(RestRequest request) {
     String name = SnapshotRoutes.requireNewName(request, "snapshot", BackupFailures.INVALID_NAME);
     ObjectNode body = request.getJsonBody();
+    String repository = request.getRequiredString("repository");
+    ObjectNode impliedValues =
+        Json.createObject().put("repository", repository).put("snapshot", name);
+    impliedValues.putObject("settings");
+    SnapshotRoutes.removeImpliedKeys(body, impliedValues);
+    SnapshotRoutes.removeExpandWildcards(body, true);
     JsonFields.checkKeys(body, "a snapshot", KEYS);
-    SnapshotSpec spec = SnapshotRoutes.parseSpec(body, request.getRequiredString("repository"));
+    SnapshotSpec spec = SnapshotRoutes.parseSpec(body, repository);
     boolean waits = request.getBoolean("wait_for_completion", false);
     long timeoutNanos = AdminContext.parseMasterTimeout(request);
     return context.prepareAction(

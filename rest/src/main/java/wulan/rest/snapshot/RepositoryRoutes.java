@@ -112,6 +112,8 @@ record RepositoryRoutes(AdminContext context, SnapshotService service) {
   private RestHandler.Action prepareMounted(
       RestRequest request, Function<String, AdminContext.StateAction> createAction) {
     String name = request.getRequiredString("repository");
+    AdminContext.parseTimeout(
+        request); // It bounds the acknowledgement of a change, and none is made.
     return context.prepareAction(
         request,
         (state, callback) ->

@@ -197,6 +197,8 @@ record RestoreHandler(AdminContext context, SnapshotService service) implements 
   }
 
   private static RestoreSpec parseSpec(String snapshotName, ObjectNode body) {
+    SnapshotRoutes.removeImpliedKeys(body, Json.createObject().put("storage_type", "local"));
+    SnapshotRoutes.removeExpandWildcards(body, false);
     JsonFields.checkKeys(body, "a restore", KEYS);
     List<String> listed = SnapshotRoutes.parseIndices(body);
     List<String> patterns =

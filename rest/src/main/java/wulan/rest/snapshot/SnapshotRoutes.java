@@ -15,6 +15,7 @@ import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestRouter;
 import wulan.rest.indices.IndexParameters;
 import wulan.runtime.Callback;
+import wulan.runtime.Failure;
 import wulan.runtime.Json;
 import wulan.runtime.Nanos;
 import wulan.runtime.Wildcards;
@@ -25,6 +26,7 @@ import wulan.state.ClusterState;
 import wulan.state.backup.BackupFailures;
 import wulan.state.backup.SnapshotSpec;
 import wulan.state.index.IndexNames;
+import wulan.state.index.IndexOptions;
 
 /** The endpoints of repositories, snapshots, restores and snapshot policies. */
 public final class SnapshotRoutes {
@@ -136,6 +138,43 @@ public final class SnapshotRoutes {
     return patterns;
   }
 
+  /**
+   * Removes the keys that the high-level REST client adds to the body of a snapshot or a restore.
+   * Each may only have a value that describes what the request does anyway.
+   *
+   * @param impliedValues those values, by key
+   */
+  static void removeImpliedKeys(ObjectNode body, ObjectNode impliedValues) {
+    getBoolean(body, "ignore_throttled", false); // No index is throttled.
+    body.remove("ignore_throttled");
+    impliedValues
+        .put("allow_no_indices", true)
+        .forEachEntry(
+            (key, implied) -> {
+              JsonNode value = body.remove(key);
+              if (value != null && !value.equals(implied)) {
+                throw WulanException.createIllegalArgument(
+                    "[%s] can only be %s, but was %s".formatted(key, implied, value));
+              }
+            });
+  }
+
+  /** Removes {@code expand_wildcards}, which must not ask for fewer open indices than all. */
+  static void removeExpandWildcards(ObjectNode body, boolean requiresHidden) {
+    if (body.has("expand_wildcards")) {
+      IndexOptions options =
+          IndexOptions.DEFAULT.withExpandWildcards(parseList(body, "expand_wildcards"));
+      if (!options.expandVisible() || (requiresHidden && !options.expandHidden())) {
+        throw WulanException.createIllegalArgument(
+            "[expand_wildcards] must include %s, because a wildcard matches every index here, but was %s"
+                .formatted(
+                    requiresHidden ? "[open] and [hidden]" : "[open]",
+                    body.get("expand_wildcards")));
+      }
+      body.remove("expand_wildcards");
+    }
+  }
+
   /** Parses an array, or text with commas. */
   static List<String> parseList(JsonNode body, String key) {
     return JsonFields.parseStrings(body.path(key), key).stream()
@@ -170,8 +209,8 @@ public final class SnapshotRoutes {
                   if (service.isReleasingClients()) {
                     callback.onFailure(
                         new WulanException(
-                            408,
-                            "timeout_exception",
+                            Failure.CONTINUING_STATUS,
+                            "node_closed_exception",
                             "this node is stopping, and the snapshot or restore continues; do not repeat the request, but get its progress from /_snapshot/_progress"));
                   } else if (request.isCancelled()) {
                     callback.onFailure(timeout);

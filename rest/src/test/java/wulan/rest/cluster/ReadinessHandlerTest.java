@@ -22,6 +22,9 @@ class ReadinessHandlerTest {
   @CsvSource({
     "GET, /_ready, false",
     "HEAD, /_ready, false",
+    "OPTIONS, /_ready, false",
+    "GET, /_ready?pretty, false",
+    "GET, /_ready-index, true",
     "PUT, /_ready, true",
     "GET, /_ready/_search, true",
     "GET, /_cluster/health, true"

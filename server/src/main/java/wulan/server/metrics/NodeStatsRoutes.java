@@ -38,6 +38,9 @@ public record NodeStatsRoutes(AdminContext context, ProcessRuntime runtime, Node
   private static final List<String> SECTIONS =
       List.of("indices", "os", "process", "jvm", "thread_pool", "fs");
 
+  /** The value of a figure that a node does not measure, but that opensearch-java requires. */
+  private static final int UNMEASURED = -1;
+
   /** Asks a node for all {@link #SECTIONS}, on the data lane. */
   @TypeId(803)
   @Since(4)
@@ -150,6 +153,7 @@ public record NodeStatsRoutes(AdminContext context, ProcessRuntime runtime, Node
         .put("open_file_descriptors", process.openFileCount())
         .put("max_file_descriptors", process.maxFileCount())
         .putObject("cpu")
+        .put("percent", UNMEASURED)
         .put("total_in_millis", NodeMetrics.getCpuTime().toMillis());
     renderJvm(json.putObject("jvm"), process);
     for (NodeRuntime.Pool pool : NodeRuntime.Pool.values()) {
@@ -179,11 +183,32 @@ public record NodeStatsRoutes(AdminContext context, ProcessRuntime runtime, Node
     json.putObject("docs")
         .put("count", sumCopies(usage, ShardStore.Stats::documentCount))
         .put("deleted", sumCopies(usage, ShardStore.Stats::deletedCount));
-    json.putObject("store").put("size_in_bytes", sumCopies(usage, ShardStore.Stats::sizeBytes));
-    json.putObject("indexing").put("index_total", metrics.getWrittenOperationCount());
-    json.putObject("search")
+    putUnmeasured(json.putObject("store"), "reserved_in_bytes")
+        .put("size_in_bytes", sumCopies(usage, ShardStore.Stats::sizeBytes));
+    putUnmeasured(
+            json.putObject("indexing"),
+            "index_time_in_millis",
+            "index_current",
+            "index_failed",
+            "delete_total",
+            "delete_time_in_millis",
+            "delete_current",
+            "noop_update_total",
+            "throttle_time_in_millis")
+        .put("is_throttled", false) // OpenSearch's flag for merges that hold back writes.
+        .put("index_total", metrics.getWrittenOperationCount());
+    ObjectNode search = putUnmeasured(json.putObject("search"), "query_current");
+    for (String phase : List.of("fetch", "scroll", "suggest")) {
+      putUnmeasured(search, phase + "_total", phase + "_time_in_millis", phase + "_current");
+    }
+    search
         .put("query_total", metrics.getSearchCount())
         .put("query_time_in_millis", metrics.getSearchNanos() / 1_000_000);
+  }
+
+  private static ObjectNode putUnmeasured(ObjectNode json, String... names) {
+    List.of(names).forEach(name -> json.put(name, UNMEASURED));
+    return json;
   }
 
   private static long sumCopies(LocalUsage usage, ToLongFunction<ShardStore.Stats> figure) {

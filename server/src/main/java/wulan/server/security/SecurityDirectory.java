@@ -4,6 +4,7 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -19,10 +20,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.BiFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManagerFactory;
 
 /**
@@ -105,7 +106,7 @@ public record SecurityDirectory(Path path) {
   }
 
   /** Clients get the JDK's TLS, which the JDK's own updates keep secure. */
-  SslContext createHttpContext() throws SSLException {
+  SslContext createHttpContext() throws IOException {
     return createServerBuilder().sslProvider(SslProvider.JDK).build();
   }
 
@@ -113,18 +114,17 @@ public record SecurityDirectory(Path path) {
    * Both ends must present a certificate of the cluster's own CA, which is what makes a node a
    * member. Nodes use BoringSSL if it is available; see journal/decisions/file-transfer.md.
    */
-  SslContext createServerContext() throws SSLException {
+  SslContext createServerContext() throws IOException {
     return createServerBuilder()
-        .trustManager(getCaCertificate().toFile())
+        .trustManager(readCertificates(getCaCertificate()))
         .clientAuth(ClientAuth.REQUIRE)
         .protocols("TLSv1.3")
         .build();
   }
 
-  SslContext createClientContext() throws SSLException {
-    return SslContextBuilder.forClient()
-        .keyManager(path.resolve(NODE_CERTIFICATE).toFile(), path.resolve(NODE_KEY).toFile())
-        .trustManager(getCaCertificate().toFile())
+  SslContext createClientContext() throws IOException {
+    return loadNodeKey(SslContextBuilder.forClient()::keyManager)
+        .trustManager(readCertificates(getCaCertificate()))
         .endpointIdentificationAlgorithm(null)
         .protocols("TLSv1.3")
         .build();
@@ -150,16 +150,47 @@ public record SecurityDirectory(Path path) {
   }
 
   private static X509Certificate readCertificate(Path file) throws IOException {
-    try (InputStream input = Files.newInputStream(file)) {
-      return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+    return readCertificates(file).getFirst();
+  }
+
+  private static List<X509Certificate> readCertificates(Path file) throws IOException {
+    try {
+      List<X509Certificate> certificates =
+          CertificateFactory.getInstance("X.509").generateCertificates(readStripped(file)).stream()
+              .map(X509Certificate.class::cast)
+              .toList();
+      if (certificates.isEmpty()) {
+        throw new CertificateException("the file has none");
+      }
+      return certificates;
     } catch (CertificateException exception) {
       throw new IOException(
           "cannot read the certificate " + file + ": " + exception.getMessage(), exception);
     }
   }
 
-  private SslContextBuilder createServerBuilder() {
-    return SslContextBuilder.forServer(
-        path.resolve(NODE_CERTIFICATE).toFile(), path.resolve(NODE_KEY).toFile());
+  /** The PEM parsers of the JDK and Netty refuse trailing spaces. A file in DER stays as it is. */
+  private static InputStream readStripped(Path file) throws IOException {
+    String text = Files.readString(file, StandardCharsets.ISO_8859_1);
+    String stripped = text.contains("-----BEGIN") ? text.replaceAll("(?m)[ \\t]++$", "") : text;
+    return new ByteArrayInputStream(stripped.getBytes(StandardCharsets.ISO_8859_1));
+  }
+
+  /** Passes the node's certificate chain and its key to {@code loader}. */
+  private SslContextBuilder loadNodeKey(
+      BiFunction<InputStream, InputStream, SslContextBuilder> loader) throws IOException {
+    Path certificate = path.resolve(NODE_CERTIFICATE);
+    Path key = path.resolve(NODE_KEY);
+    try {
+      return loader.apply(readStripped(certificate), readStripped(key));
+    } catch (IllegalArgumentException exception) {
+      throw new IOException(
+          "cannot load %s with %s: %s".formatted(certificate, key, exception.getMessage()),
+          exception);
+    }
+  }
+
+  private SslContextBuilder createServerBuilder() throws IOException {
+    return loadNodeKey(SslContextBuilder::forServer);
   }
 }

@@ -98,4 +98,16 @@ class NodeCredentialsTest {
           REPLACE_EXISTING);
     }
   }
+
+  @Test
+  void readsPemFilesWhoseLinesEndWithSpaces() throws IOException {
+    for (String name : List.of("ca.pem", "node.pem", "node-key.pem")) {
+      Path file = installedDirectory.resolve(name);
+      Files.writeString(file, Files.readString(file).replaceAll("\r?\n", " \t\r\n"));
+    }
+    SecurityDirectory installed = new SecurityDirectory(installedDirectory);
+
+    assertThat(new NodeCredentials(installed).getCertificateExpiry()).isEqualTo(firstExpiry);
+    assertThat(SecurityDirectory.createClientContext(installed.getCaCertificate())).isNotNull();
+  }
 }

@@ -67,8 +67,11 @@ public final class IndexNames {
         : null;
   }
 
-  /** Throws a 400 if {@code state} has an index with {@code name}. */
+  /** Throws a 400 if {@code state} has an index or an alias with {@code name}. */
   public static void checkNotExisting(ClusterState state, String name) {
+    if (state.aliasIndices().containsKey(name)) {
+      throw createInvalidIndexName(name, "already exists as alias");
+    }
     IndexState existing = state.getIndex(name);
     if (existing != null) {
       IndexUuid uuid = existing.metadata().uuid();
