@@ -24,6 +24,8 @@ Allocated bytes include garbage, so a long harmless task can fail before the gui
 
 With the guard alone, and nothing more counted, the triggers of L4, L5, L7 and L8 ended no node. That of L12 still did, because its code ran as no task.
 
+A guarded task costs 60 to 65 ns more, in three runs of a microbenchmark, and a check reads one volatile field.
+
 Three nodes of 384 MB were overloaded with the profile `site` for 150 s, at 6,000 operations/s, on 10 cores of a busy machine. One run each:
 
 | build | completed operations/s | full collections | of those, by the guard | times that the heap counted as full |

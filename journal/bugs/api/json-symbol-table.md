@@ -15,6 +15,6 @@ that the table lacks. `Json.MAPPER` has no limit below what it can write; client
 **Options.** Without `CANONICALIZE_FIELD_NAMES`, Jackson parses bytes through a `Reader` and reports no byte offsets, which updates need. A limit of 1,000 bytes for names would refuse
 documents that 0.4.0 accepts. For L18, enforcing the limit on skipped strings would need an exemption for stored ones, and such a string costs nothing.
 
-**Cost.** Names are no longer interned, and each new name adds to one atomic counter. Not measured. Colliding names are looked up linearly, among at most 8,192.
+**Cost.** Names are no longer interned, and each new name adds to one atomic counter. A body of 31 members took 9.2 to 9.3 µs to parse instead of 8.9 to 9.2, in three alternating runs. Colliding names are looked up linearly, among at most 8,192.
 
 **Tests.** `JsonTest`, `TransportTest.failsTheCallOfAnUndecodableReplyWithAnInternalError`.

@@ -6,6 +6,7 @@ import static wulan.coordinator.search.SimulatedSearchCluster.createPageRequest;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.api.search.SearchResponse;
 import wulan.coordinator.search.SimulatedSearchCluster.Node;
 import wulan.runtime.Nanos;
@@ -80,6 +81,16 @@ class FatalSearchTest {
         .isInstanceOfSatisfying(
             WulanException.class,
             failure -> assertThat(failure.getFailure().cause().type()).isEqualTo(Rpc.ENDED_NODE));
+
+    assertThat(exitCount).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An exit at a search's first allocation looks like any other loss of a node.",
+      withExceptions = AssertionError.class)
+  void doesNotRetryASearchThatEndsItsNodeWithoutAReport() {
+    assertThatThrownBy(() -> searchUntilExit(3, 1, 0)).isInstanceOf(WulanException.class);
 
     assertThat(exitCount).isOne();
   }

@@ -279,19 +279,21 @@ public final class LuceneNodeSearcher implements NodeSearcher {
   /** Searches {@code shards} of one index together, or else each one after releasing the last. */
   private PartialResult searchWithinBlockCache(Preparation preparation, List<Shard> shards)
       throws IOException {
-    SectionReader.getCurrent().restartLargeTask();
+    SectionReader reader = SectionReader.getCurrent();
+    reader.restartLargeTask();
     try {
       return TaskMemory.runTask(() -> searchIndex(preparation, shards));
-    } catch (BlockCacheExceededException rejection) {
-      if (shards.size() == 1) {
-        throw rejection;
-      }
+    } catch (BlockCacheExceededException _) {
+      // The shards are searched below.
     }
     List<PartialResult> results = new ArrayList<>(shards.size());
     try (MemoryBudget.Reservation memory =
         MemoryBudgets.getCurrent().aggregations.createReservation()) {
       for (Shard shard : shards) {
-        results.add(searchWithinBlockCache(preparation, List.of(shard)));
+        results.add(
+            reader.repeatExclusively(
+                Cancellation.getCurrent()::checkNow,
+                () -> TaskMemory.runTask(() -> searchIndex(preparation, List.of(shard)))));
         memory.reserveBytes(results.getLast().estimateBytes());
       }
       return PartialResult.mergeResults(preparation.request.body(), results);

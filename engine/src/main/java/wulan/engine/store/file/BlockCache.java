@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -33,6 +34,9 @@ public final class BlockCache {
 
   /** One thread evicts at a time. It is taken before the lock of a section. */
   private final Object evictionLock = new Object();
+
+  /** See {@link SectionReader#repeatExclusively}. */
+  final Semaphore exclusivePermit = new Semaphore(1, true);
 
   public BlockCache(long capacityBytes) {
     this.capacityBytes = capacityBytes;
@@ -82,9 +86,9 @@ public final class BlockCache {
         && (taskBytes > capacityBytes / 64 || detachedBytes.get() > capacityBytes / 8);
   }
 
-  /** Returns whether running tasks keep so much evicted memory that large searches must end. */
-  boolean exceedsTolerance() {
-    return heldBytes.get() - capacityBytes > Math.max(MIN_TOLERATED_BYTES, capacityBytes / 2);
+  /** Returns whether {@code byteCount} is so far above the capacity that large searches end. */
+  boolean exceedsTolerance(long byteCount) {
+    return byteCount - capacityBytes > Math.max(MIN_TOLERATED_BYTES, capacityBytes / 2);
   }
 
   void recordLoad(long byteCount) {

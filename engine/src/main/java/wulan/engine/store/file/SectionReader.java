@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Unit;
 
@@ -22,6 +24,8 @@ import wulan.runtime.Unit;
 public final class SectionReader {
   /** A task that has loaded less is never stopped, so that merges fail no ordinary search. */
   private static final long LARGE_TASK_BYTES = 16 << 20;
+
+  private static final long WAIT_CHECK_MILLIS = 20;
 
   private static final Set<SectionReader> READERS = ConcurrentHashMap.newKeySet();
   private static final ThreadLocal<SectionReader> CURRENT =
@@ -46,6 +50,7 @@ public final class SectionReader {
   private @Nullable BlockCache cache;
   private @Nullable BlockCacheExceededException rejection;
 
+  private boolean exclusive;
   private @Nullable BlockBuffer blockBuffer;
 
   private SectionReader() {}
@@ -102,12 +107,41 @@ public final class SectionReader {
   public void checkLoadedBytes() {
     if (loadedBytes > LARGE_TASK_BYTES) {
       BlockCache loadedCache = requireNonNull(cache);
-      if (rejection == null && loadedCache.exceedsTolerance() && isRunning()) {
+      long countedBytes = exclusive ? loadedBytes : loadedCache.getHeldBytes();
+      if (rejection == null && loadedCache.exceedsTolerance(countedBytes) && isRunning()) {
         rejection = new BlockCacheExceededException(loadedBytes, loadedCache);
       }
       if (rejection != null) {
         throw rejection;
       }
+    }
+  }
+
+  /**
+   * Restarts a task that {@link #checkLoadedBytes} has stopped, and runs {@code work} while no
+   * other thread repeats one. Only its own loads then stop it, so concurrent large searches do not
+   * all fail. {@code waitCheck} runs regularly during the wait, and can end it with an exception.
+   */
+  public <T, X extends Throwable> T repeatExclusively(
+      Runnable waitCheck, ScopedValue.CallableOp<T, X> work) throws X {
+    Semaphore permit = requireNonNull(cache).exclusivePermit;
+    restartTask();
+    try {
+      while (!permit.tryAcquire(WAIT_CHECK_MILLIS, TimeUnit.MILLISECONDS)) {
+        waitCheck.run();
+        restartTask(); // An eviction can have given the task references.
+      }
+    } catch (InterruptedException exception) {
+      throw new IllegalStateException(
+          "a thread that reads a store must not be interrupted", exception);
+    }
+    exclusive = true;
+    try {
+      return work.call();
+    } finally {
+      exclusive = false;
+      restartTask();
+      permit.release();
     }
   }
 

@@ -25,6 +25,7 @@ import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.IndexOutput;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.engineapi.store.ReadFailedException;
 import wulan.runtime.disk.CorruptDataException;
 
@@ -192,25 +193,69 @@ class BlockFileTest {
   @Test
   void stopsATaskThatKeepsFarMoreThanTheCapacityUntilItRestarts() {
     cache = new BlockCache(1 << 20);
-    int sectionLength = 20 << 20;
-    Runnable loadSection =
-        () ->
-            new Section("zeros", sectionLength, cache, (_, _) -> {}, false)
-                .loadRange(0, sectionLength);
     SectionReader.runTask(
         () -> {
           SectionReader reader = SectionReader.getCurrent();
           for (int count = 0; count < 3; count++) {
-            loadSection.run();
+            loadNewSection(20 << 20);
             reader.checkLoadedBytes();
           }
-          loadSection.run();
+          loadNewSection(20 << 20);
           assertThatThrownBy(reader::checkLoadedBytes).hasMessageContaining("--block-cache-size");
 
           reader.restartLargeTask();
-          loadSection.run();
+          loadNewSection(20 << 20);
           reader.checkLoadedBytes();
         });
+  }
+
+  @Test
+  void stopsAnExclusiveRepetitionOnlyForItsOwnLoads() {
+    cache = new BlockCache(1 << 20);
+    SectionReader.runTask(
+        () -> {
+          loadNewSection(80 << 20);
+          // This thread keeps the cache beyond its tolerance, while another one is stopped.
+          CompletableFuture.runAsync(
+                  () -> SectionReader.runTask(this::repeatStoppedTask),
+                  task -> new Thread(task).start())
+              .join();
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A merge keeps the columns and postings of all its inputs until it ends.",
+      withExceptions = AssertionError.class)
+  void boundsTheBlocksOfATaskThatCannotBeStopped() {
+    cache = new BlockCache(1 << 20);
+    SectionReader.runTask(
+        () -> {
+          for (int count = 0; count < 4; count++) {
+            loadNewSection(20 << 20);
+          }
+          assertThat(cache.exceedsTolerance(cache.getHeldBytes())).isFalse();
+        });
+  }
+
+  private void repeatStoppedTask() {
+    SectionReader reader = SectionReader.getCurrent();
+    loadNewSection(20 << 20);
+    assertThatThrownBy(reader::checkLoadedBytes).isInstanceOf(BlockCacheExceededException.class);
+
+    reader.repeatExclusively(
+        () -> {},
+        () -> {
+          loadNewSection(20 << 20);
+          reader.checkLoadedBytes();
+          loadNewSection(50 << 20);
+          return assertThatThrownBy(reader::checkLoadedBytes)
+              .isInstanceOf(BlockCacheExceededException.class);
+        });
+  }
+
+  private void loadNewSection(int length) {
+    new Section("zeros", length, cache, (_, _) -> {}, false).loadRange(0, length);
   }
 
   /** Reads every section four times, in four threads, and then once more in one. */
