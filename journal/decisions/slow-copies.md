@@ -22,3 +22,15 @@ A bounded model of the chosen rule passed with 414,556 states. The simulator the
 - **A copy that is being replaced does not count** among the two others. Otherwise the move of a primary would remove the slow copy, and then retire its own source.
 
 **Cost.** The writes and gets of a shard wait for its slow copy from the mark until the replacement is in sync, which is 5 s plus the time of the rebuild.
+
+One client wrote to a shard of 1,000 documents with one replica, on four data nodes. Every fsync of the replica's node then took 300 ms. The releases ran alternately, three times each, on a machine with a load average of 100 to 300.
+
+| | 0.4.0 | this rule |
+|---|---|---|
+| median write without the fault | 18, 20, 27 ms | 10, 23, 24 ms |
+| time until the mark, in which both wait | 18, 26, 22 s | 23, 24, 30 s |
+| writes of at least 290 ms after the mark | none | 17, 17, 18, with medians of 329, 346 and 333 ms |
+| end of the last of those, after the mark | | 6.3, 6.5, 6.7 s |
+| writes that were acknowledged on one copy | 458 of 929, 525 of 881, 419 of 716 | none of 781, 785 and 706 |
+
+A copy of 25 GB takes minutes, so its shard waits for the whole mark. That, and the effect on 400 nodes, were not measured.

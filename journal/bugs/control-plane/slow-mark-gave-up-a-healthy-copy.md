@@ -12,4 +12,4 @@ The simulator no longer waits. See [the decision](../../decisions/slow-copies.md
 
 **Cost.** The writes and gets of those shards wait for the slow node until its copy is replaced.
 
-**Tests.** `SlowCopyScenarioTest`, `SlowNodeScenarioTest.shardsStayAvailableWithoutThePartnerOfASlowNode`.
+**Tests.** `SlowCopyScenarioTest`.

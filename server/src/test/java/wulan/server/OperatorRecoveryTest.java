@@ -258,7 +258,8 @@ class OperatorRecoveryTest {
     assertThat(runForceMaster("--first-term=" + usedTerm)).isZero();
     cluster.startNode(0);
 
-    TestCluster.waitUntil(() -> fetchHealth("local=true", 1).toString().contains("--first-term"));
+    TestCluster.waitUntil(
+        () -> fetchHealth("local=true", 1).toString().contains("not past " + usedTerm));
     assertThat(forceMaster("--first-term=" + (usedTerm + 1_000_000))).isZero();
     assertThat(countListings()).isEqualTo(11);
   }

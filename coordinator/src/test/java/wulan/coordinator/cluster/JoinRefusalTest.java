@@ -262,12 +262,15 @@ class JoinRefusalTest {
   void electedMasterThatCannotJoinHandsOver() {
     Node leader = cluster.awaitLeader();
     Node refused = cluster.listFollowers().getFirst();
+    Node follower = cluster.listFollowers().getLast();
     refused.machine.killProcess();
     refused.clusterName = "mistyped";
     refused.startNode();
     cluster.runSeconds(5);
+    follower.machine.setPaused(true);
     leader.master.transferMastership(() -> {});
     cluster.runUntil(refused::isLeader);
+    follower.machine.setPaused(false);
     leader.machine.killProcess();
 
     cluster.runSeconds(15);
