@@ -21,7 +21,8 @@ spec:
   ports:
     - { name: https, port: 9200 }
 ---
-# A pod is ready only once its copies are in sync, so one eviction at a time keeps every shard available.
+# A new pod is ready only once its copies are in sync, so one eviction at a time keeps every shard available.
+# A later recovery does not change readiness, but delays the stop of a pod that has the only serving copy.
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata:

@@ -50,6 +50,16 @@ groups:
         annotations:
           summary: "{{ $value }} shard copies have no node."
 
+      # A copy that keeps initializing is not unassigned. A relocation does not make a cluster yellow.
+      - alert: WulanUnfinishedRecovery
+        expr: |
+          min by (cluster) (wulan_cluster_shard_copies{state="initializing"} and on (cluster, instance) wulan:current) > 0
+          and on (cluster) min by (cluster) (wulan_cluster_status{status="green"} and on (cluster, instance) wulan:current) == 0
+        for: 2h
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $value }} shard copies are still initializing."
+
       - alert: WulanDamagedShards
         expr: min by (cluster) (wulan_cluster_damaged_shards and on (cluster, instance) wulan:current) > 0
         labels: { severity: page }

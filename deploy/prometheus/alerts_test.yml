@@ -96,6 +96,24 @@ tests:
           - exp_labels: { cluster: c, severity: ticket }
             exp_annotations: { summary: "2 shard copies have no node." }
 
+  - name: Copies that stay initializing fire, unless they only relocate
+    interval: 1m
+    input_series:
+      - series: 'wulan_cluster_master_reachable{cluster="c",instance="a"}'
+        values: 1x300
+      - series: 'wulan_cluster_shard_copies{cluster="c",instance="a",state="initializing"}'
+        values: 2x300
+      - series: 'wulan_cluster_status{cluster="c",instance="a",status="green"}'
+        values: 1x130 0x170
+    alert_rule_test:
+      - { alertname: WulanUnfinishedRecovery, eval_time: 125m }
+      - { alertname: WulanUnfinishedRecovery, eval_time: 240m }
+      - alertname: WulanUnfinishedRecovery
+        eval_time: 255m
+        exp_alerts:
+          - exp_labels: { cluster: c, severity: ticket }
+            exp_annotations: { summary: "2 shard copies are still initializing." }
+
   - name: A damaged shard fires
     interval: 10s
     input_series:

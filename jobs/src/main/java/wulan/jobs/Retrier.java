@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import wulan.coordinator.document.JobWrite;
 import wulan.runtime.Backoff;
 import wulan.runtime.Callback;
 import wulan.runtime.FailureKind;
@@ -30,7 +31,7 @@ final class Retrier {
   private int retryCount;
   private boolean stopped;
 
-  /** A step that has kept failing for {@code timeoutNanos} fails for good. */
+  /** A step that has failed without progress for {@code timeoutNanos} fails for good. */
   Retrier(Scheduler scheduler, long timeoutNanos) {
     this.scheduler = scheduler;
     this.timeoutNanos = timeoutNanos;
@@ -59,7 +60,8 @@ final class Retrier {
     private final Consumer<Callback<T>> step;
     private final BooleanSupplier givesUp;
     private final Callback<T> callback;
-    private final long startNanos = scheduler.getNanos();
+    private long progressNanos = scheduler.getNanos();
+    private int minRemainingCount = Integer.MAX_VALUE;
     private int serverErrorCount;
     private int stepRetryCount;
 
@@ -87,13 +89,18 @@ final class Retrier {
 
     @Override
     public void onFailure(WulanException failure) {
+      String remainingItems = failure.getFailure().details().get(JobWrite.REMAINING_ITEMS);
+      if (remainingItems != null && Integer.parseInt(remainingItems) < minRemainingCount) {
+        minRemainingCount = Integer.parseInt(remainingItems);
+        progressNanos = scheduler.getNanos();
+      }
       boolean retryable =
           failure.getFailure().isRetryable()
               || (failure.getKind() == FailureKind.INTERNAL_ERROR
                   && ++serverErrorCount <= MAX_SERVER_ERROR_COUNT);
       if (!retryable
           || givesUp.getAsBoolean()
-          || scheduler.getNanos() - startNanos >= timeoutNanos) {
+          || scheduler.getNanos() - progressNanos >= timeoutNanos) {
         complete(() -> callback.onFailure(failure));
         return;
       }

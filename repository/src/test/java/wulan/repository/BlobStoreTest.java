@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.snapshot.repository.BlobStore;
 import wulan.state.backup.RepositoryDefinition;
 import wulan.state.settings.Settings;
@@ -187,6 +188,17 @@ class BlobStoreTest {
 
     Files.writeString(mounts.activeMounts(), rootEntry + entry);
     assertThat(store.replaceRegister("root", null, new byte[1])).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("A mount point that the file system table does not declare is a local directory.")
+  void startsNoRepositoryInAnUndeclaredMountPoint() throws IOException {
+    Path table = Files.writeString(directory.resolve("table"), "/dev/sda1 / ext4 defaults 0 1\n");
+    Path mountPoint = Files.createDirectory(directory.resolve("backups"));
+    BlobStore store = new FileBlobStore(mountPoint.resolve("market"), new MountTable(table, table));
+
+    assertThatThrownBy(() -> store.replaceRegister("root", null, new byte[1]))
+        .hasMessageContaining("not mounted");
   }
 
   @Test

@@ -271,6 +271,44 @@ class SnapshotScenarioTest {
   }
 
   @Test
+  void expiresTheSnapshotsOfPoliciesOnTwoNamesOfOneRepository() throws IOException {
+    submitRequest(
+        new BackupRequest.PutRepository(
+            2, "second", new RepositoryDefinition("second", "memory", Settings.EMPTY)));
+    putPolicy(1, Long.MAX_VALUE);
+    SnapshotSpec spec =
+        new SnapshotSpec("second", List.of(), false, false, true, Json.createObject());
+    SnapshotPolicy other =
+        new SnapshotPolicy("other", "", spec, "* * * * *", "UTC", 1, 1, Long.MAX_VALUE, 0, null);
+    submitRequest(new BackupRequest.PutPolicy(3, other.name(), other, false));
+
+    checked.simulation.runFor(8 * MINUTE_NANOS + Nanos.ofSeconds(30));
+
+    assertThat(listSnapshots()).hasSize(2 * (1 + GRACE_COUNT));
+    assertThat(isContested()).isFalse();
+  }
+
+  @Test
+  void takesNoOwnSnapshotForForeignAfterTheStateHasDroppedItsRun() throws IOException {
+    putPolicy(1, Long.MAX_VALUE);
+    checked.simulation.runFor(2 * MINUTE_NANOS + Nanos.ofSeconds(5));
+    SnapshotSpec spec =
+        checked.checker.getLatestState().backups().policies().get("minutely").spec();
+    checked.simulation.runUntil(
+        () -> !checked.checker.getLatestState().backups().runs().isEmpty(), 2 * MINUTE_NANOS);
+    submitRequest(new BackupRequest.PutPolicy(3, "minutely", null, false));
+    for (int number = 0; number < 70; number++) {
+      checked.simulation.runFor(Nanos.ofSeconds(2));
+      submitRequest(new BackupRequest.StartSnapshot(100 + number, "manual-" + number, spec));
+    }
+
+    putPolicy(1, Long.MAX_VALUE);
+    checked.simulation.runFor(2 * MINUTE_NANOS);
+
+    assertThat(isContested()).isFalse();
+  }
+
+  @Test
   void retainsAMarkedSnapshotAgainAfterThePolicyIsRaised() throws IOException {
     putPolicy(1, Long.MAX_VALUE);
     checked.simulation.runFor(4 * MINUTE_NANOS + Nanos.ofSeconds(5));

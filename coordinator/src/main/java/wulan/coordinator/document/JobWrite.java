@@ -33,6 +33,11 @@ public record JobWrite(
     @Nullable ShardId source,
     @Nullable JobScript script,
     @Nullable ResolvedAliases aliases) {
+  /**
+   * The detail of a retryable failure that counts the items left, if a shard has written others.
+   */
+  public static final String REMAINING_ITEMS = "remaining_items";
+
   /** {@code seqNo} is the position of {@code write}, or -1 if its ID is. */
   public record Item(int shardNumber, long seqNo, WriteItem write) {}
 

@@ -3,7 +3,9 @@ package wulan.coordinator.document;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import wulan.api.job.ItemFailure;
 import wulan.api.job.JobCursor;
@@ -30,6 +32,7 @@ final class JobWriteDispatch extends PrimaryDispatch<JobWrite.Item, WriteRespons
   private final Callback<JobWrite.Result> callback;
   private final Map<Integer, JobCursor> cursors = new TreeMap<>();
   private final List<ItemFailure> failures = new ArrayList<>();
+  private final Set<Integer> partlyWrittenShards = new TreeSet<>();
   private @Nullable Failure refusal;
 
   JobWriteDispatch(
@@ -139,6 +142,7 @@ final class JobWriteDispatch extends PrimaryDispatch<JobWrite.Item, WriteRespons
           return;
         } else {
           batch.items.subList(0, i).clear();
+          partlyWrittenShards.add(batch.shardId.number());
           resetBackoff();
           return;
         }
@@ -149,7 +153,12 @@ final class JobWriteDispatch extends PrimaryDispatch<JobWrite.Item, WriteRespons
 
   @Override
   protected void recordFailure(ShardBatch<JobWrite.Item> batch, Failure failure) {
-    refusal = refusal == null || refusal.isRetryable() ? failure : refusal;
+    if (refusal == null || refusal.isRetryable()) {
+      refusal =
+          failure.isRetryable() && partlyWrittenShards.contains(batch.shardId.number())
+              ? failure.withDetail(JobWrite.REMAINING_ITEMS, String.valueOf(batch.items.size()))
+              : failure;
+    }
   }
 
   @Override

@@ -229,19 +229,40 @@ final class HttpExchange {
   /** Moves off the event loop if the body is longer than {@code maxBodyLength}. */
   private void startAction(int maxBodyLength, Callback<RestResponse> callback) {
     if (body.inflateUpTo(maxBodyLength)) {
-      RestHandler.Action preparedAction = prepareAction();
-      RestHandler.Action action = addAuthorization(preparedAction);
-      if (preparedAction instanceof RestHandler.ThreadSafeAction) {
-        action.executeAction(callback);
-      } else {
-        server
-            .dataLoop()
-            .executeTask(() -> runGuarded(callback, () -> action.executeAction(callback)));
+      byte[] content = takeContent();
+      RestHandler.Action preparedAction;
+      try {
+        preparedAction = prepareAction(content);
+      } catch (UnconfirmedRefusalException refusal) {
+        if (!refusal.isRenewalExpected()) {
+          throw refusal;
+        }
+        // The state that the next lease brings can permit a name in the body.
+        Runnable retry =
+            () -> runGuarded(callback, () -> executeAction(prepareAction(content), callback));
+        refusal.awaitRenewal(
+            server.dataLoop(),
+            Callback.createCallback(
+                _ -> server.parsingExecutor().execute(retry),
+                _ -> callback.onFailure(refusal.getFailure().toException())));
+        return;
       }
+      executeAction(preparedAction, callback);
     } else {
       server
           .parsingExecutor()
           .execute(() -> runGuarded(callback, () -> startAction(Integer.MAX_VALUE, callback)));
+    }
+  }
+
+  private void executeAction(RestHandler.Action preparedAction, Callback<RestResponse> callback) {
+    RestHandler.Action action = addAuthorization(preparedAction);
+    if (preparedAction instanceof RestHandler.ThreadSafeAction) {
+      action.executeAction(callback);
+    } else {
+      server
+          .dataLoop()
+          .executeTask(() -> runGuarded(callback, () -> action.executeAction(callback)));
     }
   }
 
@@ -287,7 +308,7 @@ final class HttpExchange {
     body.readHeaders(request, authorizer.getClientName());
   }
 
-  private RestHandler.Action prepareAction() {
+  private byte[] takeContent() {
     if (failure != null) {
       throw failure;
     }
@@ -307,6 +328,11 @@ final class HttpExchange {
     if (content.length > 0) {
       body.reserveHeap(BodyBudget.estimateParsedBytes(content, handler.parsesBodyByLine()));
     }
+    return content;
+  }
+
+  private RestHandler.Action prepareAction(byte[] content) {
+    RestHandler handler = requireNonNull(route).handler();
     RestRequest restRequest =
         new RestRequest(
                 request.method().name(), path, parameters, content, authorizer, () -> cancelled)

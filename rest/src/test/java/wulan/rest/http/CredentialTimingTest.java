@@ -115,6 +115,16 @@ class CredentialTimingTest {
     router.registerRoute("GET", Access.READ, handler, "/{index}/_doc");
     router.registerRoute(
         "GET", Access.READ, RestHandler.markDiagnostic(handler), "/{index}/_metrics");
+    router.registerRoute(
+        "POST",
+        null,
+        request -> {
+          request
+              .getAuthorizer()
+              .authorizeRequest(Access.WRITE, request.getJsonBody().path("index").asText());
+          return startedActions::add;
+        },
+        "/_bulk");
     router.registerRoute("GET", null, handler, ReadinessHandler.PATH);
     Scheduler inlineLoop =
         (Scheduler)
@@ -255,6 +265,27 @@ class CredentialTimingTest {
 
     assertThat(readStatuses(client)).containsExactly(200, 200);
     assertThat(client.config().isAutoRead()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void checksABodyAgainOnTheStateThatAShortPauseHasDelayed(boolean permitted) {
+    startLapse();
+    String body = "{\"index\":\"sellers\"}";
+    EmbeddedChannel client =
+        openChannel(formatHeaders("POST /_bulk", "site", body.length()) + body);
+    assertThat(readStatuses(client)).isEmpty();
+
+    Credential.Grant grant =
+        new Credential.Grant(Credential.Role.WRITE, permitted ? "sellers" : "other");
+    builder.applyChange(
+        new StateChange.PutCredential(
+            "site", new Credential(Secrets.hashSecret(SECRET), List.of(grant))));
+    confirmLeaseLate(client, builder.getState());
+    completeActions();
+    confirmLeaseLate(client, builder.getState());
+
+    assertThat(readStatuses(client)).containsExactly(permitted ? 200 : 403);
   }
 
   /** The lease that covered the start of the request makes every later state recent enough. */

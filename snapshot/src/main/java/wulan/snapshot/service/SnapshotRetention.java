@@ -45,6 +45,12 @@ final class SnapshotRetention {
   /** The grace period has this many scheduled starts, so it exceeds an interval of any schedule. */
   private static final int GRACE_START_COUNT = 2;
 
+  /**
+   * Set in the ID of a scheduled run to show that its cluster writes tokens, which then reveal it.
+   * The state lists only the latest ended runs, so it cannot show that an older one was its own.
+   */
+  static final long TOKEN_WRITER_BIT = 1L << 48;
+
   /** The marks after a retention, and the run IDs of those whose grace period has ended. */
   private record Marks(List<Mark> all, Set<Long> dueRunIds) {}
 
@@ -202,6 +208,7 @@ final class SnapshotRetention {
         .filter(entry -> entry.sequence() > rootGeneration && entry.policyName() != null)
         .filter(entry -> entry.clusterUuid() == SnapshotOwner.getId(state))
         .map(SnapshotEntry::runId)
+        .filter(runId -> (runId & TOKEN_WRITER_BIT) == 0)
         .anyMatch(
             runId ->
                 !state.backups().runs().containsKey(runId)
@@ -241,6 +248,14 @@ final class SnapshotRetention {
                 >= GRACE_START_COUNT) {
           marks.dueRunIds.add(entry.runId());
         }
+      }
+    }
+    // The register belongs to the location, which other policies can use under another name.
+    for (SnapshotEntry entry : root.listSnapshots()) {
+      SnapshotPolicy policy =
+          entry.policyName() == null ? null : state.backups().policies().get(entry.policyName());
+      if (policy != null && !policy.spec().repository().equals(definition.name())) {
+        Optional.ofNullable(previous.findMark(entry.runId())).ifPresent(marks.all::add);
       }
     }
     return marks;

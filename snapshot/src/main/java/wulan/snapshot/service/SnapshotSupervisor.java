@@ -353,7 +353,7 @@ final class SnapshotSupervisor {
           && backups.listRuns(BackupRun.Snapshot.class).stream()
               .noneMatch(run -> policy.name().equals(run.policyName()))) {
         scheduling = true;
-        long runId = Ids.generateId(scheduler.getRandom());
+        long runId = Ids.generateId(scheduler.getRandom()) | SnapshotRetention.TOKEN_WRITER_BIT;
         submitRequest(
             new BackupRequest.StartScheduledSnapshot(
                 runId,
