@@ -148,7 +148,8 @@ final class PatternQueries {
     if (field.getType() == FieldType.KEYWORD) {
       pattern = normalizeWildcard(field, field.getSearchAnalyzer().analyzer(), pattern);
     }
-    if (wildcard.caseInsensitive()) {
+    // Lucene's automaton of an empty pattern accepts nothing.
+    if (wildcard.caseInsensitive() || pattern.isEmpty()) {
       return createCaseInsensitiveQuery(field, pattern, wildcard.rewrite());
     }
     pattern = escapeWildcard(field.getTermPrefix()) + pattern;

@@ -1,5 +1,6 @@
 package wulan.engine.cases;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -129,6 +130,23 @@ class FastPathPreconditionTest {
                 .path("status")
                 .asInt())
         .isEqualTo(400);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0.0, -0.0", "-0.0, 0.0"})
+  void ordersBothZerosWhicheverComesFirst(String values) throws IOException {
+    openIndex("{'x': {'type': 'double'}}", Stream.of(values.split(", ")).map("{'x': '%s'}"::formatted).toList());
+
+    JsonNode stats = runSearch("{'aggs': {'a': {'stats': {'field': 'x'}}}}").at("/aggregations/a");
+
+    assertThat(List.of(stats.get("min").asText(), stats.get("max").asText())).containsExactly("-0.0", "0.0");
+  }
+
+  @Test
+  void matchesAnEmptyKeywordByAnEmptyPattern() throws IOException {
+    openIndex("{'tag': {'type': 'keyword'}}", List.of("{'tag': ''}", "{'tag': 'a'}"));
+
+    assertThat(runSearch("{'query': {'wildcard': {'tag': ''}}}").at("/hits/hits").findValuesAsText("_id")).containsExactly("d0");
   }
 
   private void openLikes() throws IOException {

@@ -141,8 +141,8 @@ public final class StatsCollector implements BucketCollector {
     double min = values[0];
     double max = values[0];
     for (int i = 0; needsExtremes && i < count; i++) {
-      min = values[i] < min ? values[i] : min;
-      max = values[i] > max ? values[i] : max;
+      min = Math.min(min, values[i]);
+ max = Math.max(max, values[i]);
     }
     addExtremes(base, count, min, max);
     if (needsSum) {
@@ -170,12 +170,10 @@ public final class StatsCollector implements BucketCollector {
   private void addExtremes(int base, int count, double min, double max) {
     if (needsExtremes) {
       boolean isFirst = state[base + COUNT] == 0;
-      if (isFirst || min < state[base + minOffset]) {
-        state[base + minOffset] = min;
-      }
-      if (isFirst || max > state[base + minOffset + 1]) {
-        state[base + minOffset + 1] = max;
-      }
+      // Unlike a comparison, these order -0.0 and 0.0, so the order of the documents does not matter.
+      int index = base + minOffset;
+      state[index] = isFirst ? min : Math.min(state[index], min);
+      state[index + 1] = isFirst ? max : Math.max(state[index + 1], max);
     }
     state[base + COUNT] += count;
   }
