@@ -1,6 +1,5 @@
 package wulan.engine.cases;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -10,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -135,18 +135,25 @@ class FastPathPreconditionTest {
   @ParameterizedTest
   @ValueSource(strings = {"0.0, -0.0", "-0.0, 0.0"})
   void ordersBothZerosWhicheverComesFirst(String values) throws IOException {
-    openIndex("{'x': {'type': 'double'}}", Stream.of(values.split(", ")).map("{'x': '%s'}"::formatted).toList());
+    openIndex(
+        "{'x': {'type': 'double'}}",
+        Stream.of(values.split(", ")).map("{'x': '%s'}"::formatted).toList());
 
     JsonNode stats = runSearch("{'aggs': {'a': {'stats': {'field': 'x'}}}}").at("/aggregations/a");
 
-    assertThat(List.of(stats.get("min").asText(), stats.get("max").asText())).containsExactly("-0.0", "0.0");
+    assertThat(List.of(stats.get("min").asText(), stats.get("max").asText()))
+        .containsExactly("-0.0", "0.0");
   }
 
   @Test
   void matchesAnEmptyKeywordByAnEmptyPattern() throws IOException {
     openIndex("{'tag': {'type': 'keyword'}}", List.of("{'tag': ''}", "{'tag': 'a'}"));
 
-    assertThat(runSearch("{'query': {'wildcard': {'tag': ''}}}").at("/hits/hits").findValuesAsText("_id")).containsExactly("d0");
+    assertThat(
+            runSearch("{'query': {'wildcard': {'tag': ''}}}")
+                .at("/hits/hits")
+                .findValuesAsText("_id"))
+        .containsExactly("d0");
   }
 
   private void openLikes() throws IOException {

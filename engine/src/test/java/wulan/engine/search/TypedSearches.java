@@ -423,7 +423,11 @@ final class TypedSearches {
     buckets.put(
         AggregationType.Nested.class,
         () ->
-            "{'nested': {'path': 'offers'}, 'aggs': {'a': {'filter': %s}}}"
+                // The outer terms repeat a document, and the inner ones are many enough to be
+                // partitioned.
+                """
+{'terms': {'field': 'dates'}, 'aggs': {'a': {'terms': {'field': 'tags', 'size': 3}, 'aggs': {'a':
+  {'nested': {'path': 'offers'}, 'aggs': {'a': {'filter': %s}}}}}}}"""
                 .formatted(generateOfferFilter()));
     buckets.put(
         AggregationType.ReverseNested.class,

@@ -142,7 +142,7 @@ public final class StatsCollector implements BucketCollector {
     double max = values[0];
     for (int i = 0; needsExtremes && i < count; i++) {
       min = Math.min(min, values[i]);
- max = Math.max(max, values[i]);
+      max = Math.max(max, values[i]);
     }
     addExtremes(base, count, min, max);
     if (needsSum) {
@@ -170,7 +170,8 @@ public final class StatsCollector implements BucketCollector {
   private void addExtremes(int base, int count, double min, double max) {
     if (needsExtremes) {
       boolean isFirst = state[base + COUNT] == 0;
-      // Unlike a comparison, these order -0.0 and 0.0, so the order of the documents does not matter.
+      // Unlike a comparison, these order -0.0 and 0.0, so the order of the documents does not
+      // matter.
       int index = base + minOffset;
       state[index] = isFirst ? min : Math.min(state[index], min);
       state[index + 1] = isFirst ? max : Math.max(state[index + 1], max);
