@@ -108,3 +108,13 @@ test("the search and multi-search helpers return sorted sources", async () => {
     [expected, []],
   );
 });
+
+test("finds that a document exists whose get would be compressed", async () => {
+  const target = { index: `${INDEX}-large`, id: "1" };
+  await client.index({ ...target, body: { title: "sepeda ".repeat(9000) } });
+  try {
+    assert.equal((await client.exists(target)).body, true);
+  } finally {
+    await client.indices.delete({ index: target.index });
+  }
+});
