@@ -18,11 +18,15 @@ import org.opensearch.client.opensearch.indices.add_block.IndicesBlockOptions;
 import org.opensearch.client.transport.OpenSearchTransport;
 import org.opensearch.client.transport.httpclient5.ApacheHttpClient5TransportBuilder;
 
-/** Sends each typed call of {@code opensearch-java}, which throws if it cannot parse the response. */
+/**
+ * Sends each typed call of {@code opensearch-java}, which throws if it cannot parse the response.
+ */
 class JavaClientEndpointsTest {
   private static final String INDEX = "listings";
   private static final Query QUERY =
-      Query.of(query -> query.match(match -> match.field("title").query(text -> text.stringValue("sepeda"))));
+      Query.of(
+          query ->
+              query.match(match -> match.field("title").query(text -> text.stringValue("sepeda"))));
 
   private static TestCluster cluster;
   private static OpenSearchTransport transport;
@@ -77,8 +81,12 @@ class JavaClientEndpointsTest {
     checkCall("health", admin::health);
     checkCall("state", admin::state);
     checkCall("getSettings", () -> admin.getSettings(get -> get.includeDefaults(true)));
-    checkCall("explain a replica", () -> admin.allocationExplain(explain -> explain.index(INDEX).shard(0).primary(false)));
-    checkCall("explain a primary", () -> admin.allocationExplain(explain -> explain.index(INDEX).shard(0).primary(true)));
+    checkCall(
+        "explain a replica",
+        () -> admin.allocationExplain(explain -> explain.index(INDEX).shard(0).primary(false)));
+    checkCall(
+        "explain a primary",
+        () -> admin.allocationExplain(explain -> explain.index(INDEX).shard(0).primary(true)));
     checkCall("reroute", () -> admin.reroute(reroute -> reroute.retryFailed(true)));
     checkCall("nodes", () -> client.nodes().info());
     checkCall("dangling", () -> client.danglingIndices().listDanglingIndices());
@@ -90,12 +98,22 @@ class JavaClientEndpointsTest {
     var indices = client.indices();
     String name = "drafts";
     checkCall("create", () -> indices.create(create -> create.index(name)));
-    checkCall("putMapping", () -> indices.putMapping(put -> put.index(name).properties("city", field -> field.keyword(type -> type))));
-    checkCall("putSettings", () -> indices.putSettings(put -> put.index(name).settings(settings -> settings.numberOfReplicas(0))));
-    checkCall("putAlias", () -> indices.putAlias(put -> put.index(name).name("draft").filter(QUERY)));
+    checkCall(
+        "putMapping",
+        () ->
+            indices.putMapping(
+                put -> put.index(name).properties("city", field -> field.keyword(type -> type))));
+    checkCall(
+        "putSettings",
+        () ->
+            indices.putSettings(
+                put -> put.index(name).settings(settings -> settings.numberOfReplicas(0))));
+    checkCall(
+        "putAlias", () -> indices.putAlias(put -> put.index(name).name("draft").filter(QUERY)));
     checkCall("get", () -> indices.get(get -> get.index(name).includeDefaults(true)));
     checkCall("getMapping", () -> indices.getMapping(get -> get.index(name)));
-    checkCall("getFieldMapping", () -> indices.getFieldMapping(get -> get.index(name).fields("city")));
+    checkCall(
+        "getFieldMapping", () -> indices.getFieldMapping(get -> get.index(name).fields("city")));
     checkCall("getAlias", () -> indices.getAlias(get -> get.name("draft")));
     checkCall("deleteAlias", () -> indices.deleteAlias(delete -> delete.index(name).name("draft")));
     checkCall("refresh", () -> indices.refresh(refresh -> refresh.index(name)));
@@ -103,8 +121,12 @@ class JavaClientEndpointsTest {
     checkCall("forcemerge", () -> indices.forcemerge(merge -> merge.index(name)));
     checkCall("stats", () -> indices.stats(stats -> stats.index(name)));
     checkCall("analyze", () -> indices.analyze(analyze -> analyze.text("sepeda lipat")));
-    checkCall("validateQuery", () -> indices.validateQuery(validate -> validate.index(name).query(QUERY).explain(true)));
-    checkCall("addBlock", () -> indices.addBlock(add -> add.index(name).block(IndicesBlockOptions.Write)));
+    checkCall(
+        "validateQuery",
+        () -> indices.validateQuery(validate -> validate.index(name).query(QUERY).explain(true)));
+    checkCall(
+        "addBlock",
+        () -> indices.addBlock(add -> add.index(name).block(IndicesBlockOptions.Write)));
     checkCall("close", () -> indices.close(close -> close.index(name)));
     checkCall("open", () -> indices.open(open -> open.index(name)));
     checkCall("delete", () -> indices.delete(delete -> delete.index(name)));
@@ -113,13 +135,31 @@ class JavaClientEndpointsTest {
   @Test
   void parsesTheTemplateCalls() {
     var indices = client.indices();
-    checkCall("putComponent", () -> client.cluster().putComponentTemplate(put -> put.name("base").template(template -> template.settings(settings -> settings.numberOfShards(2)))));
+    checkCall(
+        "putComponent",
+        () ->
+            client
+                .cluster()
+                .putComponentTemplate(
+                    put ->
+                        put.name("base")
+                            .template(
+                                template ->
+                                    template.settings(settings -> settings.numberOfShards(2)))));
     checkCall("getComponent", () -> client.cluster().getComponentTemplate());
-    checkCall("putIndexTemplate", () -> indices.putIndexTemplate(put -> put.name("new").indexPatterns("new-*").composedOf("base")));
+    checkCall(
+        "putIndexTemplate",
+        () ->
+            indices.putIndexTemplate(
+                put -> put.name("new").indexPatterns("new-*").composedOf("base")));
     checkCall("getIndexTemplate", indices::getIndexTemplate);
-    checkCall("deleteIndexTemplate", () -> indices.deleteIndexTemplate(delete -> delete.name("new")));
-    checkCall("deleteComponent", () -> client.cluster().deleteComponentTemplate(delete -> delete.name("base")));
-    checkCall("putTemplate", () -> indices.putTemplate(put -> put.name("old").indexPatterns("old-*")));
+    checkCall(
+        "deleteIndexTemplate", () -> indices.deleteIndexTemplate(delete -> delete.name("new")));
+    checkCall(
+        "deleteComponent",
+        () -> client.cluster().deleteComponentTemplate(delete -> delete.name("base")));
+    checkCall(
+        "putTemplate", () -> indices.putTemplate(put -> put.name("old").indexPatterns("old-*")));
     checkCall("getTemplate", indices::getTemplate);
     checkCall("deleteTemplate", () -> indices.deleteTemplate(delete -> delete.name("old")));
   }
@@ -127,13 +167,38 @@ class JavaClientEndpointsTest {
   @Test
   void parsesTheReadCalls() {
     checkCall("getSource", () -> client.getSource(get -> get.index(INDEX).id("1"), JsonNode.class));
-    checkCall("explain", () -> client.explain(explain -> explain.index(INDEX).id("1").query(QUERY), JsonNode.class));
+    checkCall(
+        "explain",
+        () -> client.explain(explain -> explain.index(INDEX).id("1").query(QUERY), JsonNode.class));
     checkCall("fieldCaps", () -> client.fieldCaps(get -> get.index(INDEX).fields("*")));
-    checkCall("termvectors", () -> client.<JsonNode>termvectors(get -> get.index(INDEX).id("1").fields("title").fieldStatistics(false)));
-    checkCall("mtermvectors", () -> client.mtermvectors(get -> get.index(INDEX).ids("1").fields("title").fieldStatistics(false)));
-    checkCall("msearch", () -> client.msearch(all -> all.searches(one -> one.header(header -> header.index(INDEX)).body(body -> body.query(QUERY))), JsonNode.class));
-    checkCall("profile", () -> client.search(search -> search.index(INDEX).query(QUERY).profile(true), JsonNode.class));
-    checkCall("createPit", () -> client.createPit(create -> create.index(INDEX).keepAlive(time -> time.time("1m"))));
+    checkCall(
+        "termvectors",
+        () ->
+            client.<JsonNode>termvectors(
+                get -> get.index(INDEX).id("1").fields("title").fieldStatistics(false)));
+    checkCall(
+        "mtermvectors",
+        () ->
+            client.mtermvectors(
+                get -> get.index(INDEX).ids("1").fields("title").fieldStatistics(false)));
+    checkCall(
+        "msearch",
+        () ->
+            client.msearch(
+                all ->
+                    all.searches(
+                        one ->
+                            one.header(header -> header.index(INDEX))
+                                .body(body -> body.query(QUERY))),
+                JsonNode.class));
+    checkCall(
+        "profile",
+        () ->
+            client.search(
+                search -> search.index(INDEX).query(QUERY).profile(true), JsonNode.class));
+    checkCall(
+        "createPit",
+        () -> client.createPit(create -> create.index(INDEX).keepAlive(time -> time.time("1m"))));
     checkCall("getAllPits", client::getAllPits);
     checkCall("deleteAllPits", client::deleteAllPits);
   }
@@ -142,17 +207,46 @@ class JavaClientEndpointsTest {
   void parsesTheSnapshotCalls() {
     var snapshots = client.snapshot();
     String name = "backups";
-    checkCall("createRepository", () -> snapshots.createRepository(create -> create.name(name).type("fs").settings(settings -> settings.location(name))));
+    checkCall(
+        "createRepository",
+        () ->
+            snapshots.createRepository(
+                create ->
+                    create.name(name).type("fs").settings(settings -> settings.location(name))));
     checkCall("getRepository", snapshots::getRepository);
-    checkCall("verifyRepository", () -> snapshots.verifyRepository(verify -> verify.repository(name)));
-    checkCall("create", () -> snapshots.create(create -> create.repository(name).snapshot("first").indices(INDEX).waitForCompletion(true)));
+    checkCall(
+        "verifyRepository", () -> snapshots.verifyRepository(verify -> verify.repository(name)));
+    checkCall(
+        "create",
+        () ->
+            snapshots.create(
+                create ->
+                    create
+                        .repository(name)
+                        .snapshot("first")
+                        .indices(INDEX)
+                        .waitForCompletion(true)));
     checkCall("get", () -> snapshots.get(get -> get.repository(name).snapshot("first")));
     checkCall("status", () -> snapshots.status(get -> get.repository(name).snapshot("first")));
     checkCall("cat repositories", () -> client.cat().repositories());
     checkCall("cat snapshots", () -> client.cat().snapshots(get -> get.repository(name)));
-    checkCall("restore", () -> snapshots.restore(restore -> restore.repository(name).snapshot("first").renamePattern(INDEX).renameReplacement("restored").includeAliases(false).waitForCompletion(true)));
-    checkCall("delete", () -> snapshots.delete(delete -> delete.repository(name).snapshot("first")));
-    checkCall("cleanupRepository", () -> snapshots.cleanupRepository(cleanup -> cleanup.repository(name)));
+    checkCall(
+        "restore",
+        () ->
+            snapshots.restore(
+                restore ->
+                    restore
+                        .repository(name)
+                        .snapshot("first")
+                        .renamePattern(INDEX)
+                        .renameReplacement("restored")
+                        .includeAliases(false)
+                        .waitForCompletion(true)));
+    checkCall(
+        "delete", () -> snapshots.delete(delete -> delete.repository(name).snapshot("first")));
+    checkCall(
+        "cleanupRepository",
+        () -> snapshots.cleanupRepository(cleanup -> cleanup.repository(name)));
     checkCall("deleteRepository", () -> snapshots.deleteRepository(delete -> delete.name(name)));
   }
 }

@@ -1,5 +1,6 @@
 package wulan.transport;
 
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import wulan.runtime.LogLimiter;
 
@@ -7,7 +8,7 @@ import wulan.runtime.LogLimiter;
 final class PeerWarnings {
   private final LogLimiter limiter = new LogLimiter();
 
-  void logWarning(Logger log, String format, Object... arguments) {
+  void logWarning(Logger log, String format, @Nullable Object... arguments) {
     long suppressedCount = limiter.acquireLine(System.nanoTime());
     if (suppressedCount >= 0) {
       log.warn(
