@@ -53,8 +53,7 @@ final class JobDriver {
   /** Starts or resumes the job, and passes on its outcome unless the driver is stopped first. */
   void startJob(Consumer<JobSummary> onOutcome) {
     Consumer<@Nullable Failure> finish =
-        cause ->
-            onOutcome.accept(createSummary(cause != null ? cause : findCancellationCause(), true));
+        cause -> onOutcome.accept(createSummary(selectAbortCause(cause), true));
     Callback<Unit> done =
         Callback.createCallback(
             _ -> refreshIndices(null, finish),
@@ -144,11 +143,18 @@ final class JobDriver {
             failure -> finish.accept(requireNonNullElse(cause, failure.getFailure()))));
   }
 
-  private @Nullable Failure findCancellationCause() {
+  /** A cancelled job repeats no step, so its {@code failure} can be only a result of that. */
+  private @Nullable Failure selectAbortCause(@Nullable Failure failure) {
     ClusterState state = context.clusterView().getState();
-    return streams.isCancelled()
-        ? state.jobs().running().getOrDefault(record.getId(), record).findCancellationCause(state)
-        : null;
+    Failure cancellation =
+        streams.isCancelled()
+            ? state
+                .jobs()
+                .running()
+                .getOrDefault(record.getId(), record)
+                .findCancellationCause(state)
+            : null;
+    return cancellation != null ? cancellation : failure;
   }
 
   /** A live reindex writes an edited document several times. */

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
 import wulan.script.compiler.ScriptContext;
@@ -259,6 +260,15 @@ class ScriptTest {
   @MethodSource("listResults")
   void computesTheResultOfPainless(String source, String expectedJson) {
     assertThat(runScript(source)).isEqualTo(expectedJson);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The compiler does not track the element type of an array.",
+      withExceptions = AssertionError.class)
+  void promotesAnElementOfATypedArray() {
+    assertThat(runScript("int[] a = new int[] {3}; return (true ? a[0] : 0.5) / 2"))
+        .isEqualTo("1.5");
   }
 
   @Test

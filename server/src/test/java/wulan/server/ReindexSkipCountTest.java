@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A reindex counts each document once, also one that its script skips and that changes. */
 class ReindexSkipCountTest {
@@ -64,6 +65,21 @@ class ReindexSkipCountTest {
     writeListing(2, routing, true);
     String task = startPausedJob();
     deleteListing(1, routing);
+
+    assertThat(finishJob(task).path("noops").asInt()).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The delete of a moved document retracts the count of each of its routings.",
+      withExceptions = AssertionError.class)
+  void countsASkippedDocumentThatIsThenMovedAndDeleted() throws Exception {
+    writeListing(1, "a", true);
+    writeListing(2, "a", true);
+    String task = startPausedJob();
+    deleteListing(1, "a");
+    writeListing(1, "b", true);
+    deleteListing(1, "b");
 
     assertThat(finishJob(task).path("noops").asInt()).isEqualTo(2);
   }

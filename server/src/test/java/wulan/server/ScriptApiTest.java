@@ -339,7 +339,7 @@ class ScriptApiTest {
   @ParameterizedTest
   @CsvSource({
     "noop, 200, 3, 0, 0",
-    "delete, 404, 0, 1, 1",
+    "delete, 404, 0, 2, 1",
   })
   void reindexKeepsTheExternalVersionsOfDocumentsThatItsScriptOmits(
       String operation, int olderStatus, int noopCount, int deletedCount, int conflictCount) {

@@ -17,6 +17,7 @@ import wulan.api.document.WriteOptions;
 import wulan.api.document.WriteOutcome;
 import wulan.api.job.JobCounts;
 import wulan.api.job.JobPosition;
+import wulan.api.script.Script;
 import wulan.api.search.SortKey;
 import wulan.api.write.WriteItem;
 import wulan.coordinator.document.JobWrite;
@@ -29,6 +30,7 @@ import wulan.runtime.Cancellable;
 import wulan.runtime.Json;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
+import wulan.runtime.NodeRuntime;
 import wulan.runtime.WulanException;
 import wulan.runtime.memory.MemoryBudget;
 import wulan.runtime.network.Lane;
@@ -149,22 +151,18 @@ class JobScenarioTest extends JobScenarioFixture {
 
   @Test
   void batchThatIsDelayedPastAChangeOfItsAliasWritesNothing() {
-    Alias target = new Alias("target", null, null, null, null, null);
-    submitRequest(
-        new MetadataRequest.UpdateAliases(1, List.of(new AliasAction.Add(List.of("new"), target))));
-    delayWrites();
-    Job job =
-        startJob(
-            createCopy("target"), List.of(), IDS.size(), Long.MAX_VALUE, Double.POSITIVE_INFINITY);
-    simulation.runFor(Nanos.ofMillis(500));
+    Script slowScript =
+        new Script("long sum = 0; for (int i = 0; i < 100000; i++) { sum += i }", null);
+    getPrimary().getMachine().setPoolStalled(NodeRuntime.Pool.SCRIPT, true);
+    Job job = startPausedJob(new JobAction.Update(slowScript));
 
     submitRequest(
         new MetadataRequest.UpdateAliases(
-            2, List.of(new AliasAction.Remove(List.of("new"), List.of("target"), null))));
-    List<String> copiedIds = listCopiedIds();
+            1, List.of(new AliasAction.Remove(List.of("old"), List.of("listings"), null))));
+    getPrimary().getMachine().setPoolStalled(NodeRuntime.Pool.SCRIPT, false);
 
-    assertThat(waitForOutcome(job).abortCause().status()).isEqualTo(409);
-    assertThat(listCopiedIds()).isEqualTo(copiedIds).hasSizeLessThan(IDS.size());
+    assertThat(resumeJob(job).abortCause().status()).isEqualTo(409);
+    IDS.forEach(id -> assertThat(readVersion("old", id)).isOne());
   }
 
   @Test

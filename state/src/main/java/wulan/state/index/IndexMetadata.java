@@ -28,7 +28,7 @@ public record IndexMetadata(
     SortedMap<String, Alias> aliases,
     @Since(value = 2, defaultValue = "1") int analysisVersion,
     @Since(2) @Nullable IndexSwap swap,
-    @Since(5) boolean hasOnlyStampedRecords) {
+    @Since(value = 5, droppable = true) boolean hasOnlyStampedRecords) {
   /**
    * Version n needs format version n. In version 1, the {@code unique} filter leaves position gaps.
    * docs/reference/earlier-releases.md lists what version 3 changes.
