@@ -11,4 +11,4 @@
 
 **Cost.** The requests of L6 and L13 are a 413, or a 429 beside other bodies. A search with lookups takes one more hand-off between threads.
 
-**Tests.** `SearchMemoryApiTest.countsWhatAHandlerCopiesOrReadsIntoTheBody`, `HttpExchangeTest`. Only the reproduction shows L11, because it is a matter of time.
+**Tests.** `SearchMemoryApiTest.countsWhatAHandlerCopiesOrReadsIntoTheBody` and `rendersManyFieldCapabilitiesOffTheEventLoops`; `HttpExchangeTest`.

@@ -15,5 +15,5 @@
 **Cost.** Such requests are a 429. A search of many indices with a large query can compile it twice. A scroll counts one bit for each document of a segment with deletions, also if an
 earlier scroll shares those bits.
 
-**Tests.** `SearchMemoryApiTest.countsTheScoresThatEachClauseKeeps`, `countsTheValuesOfTermsQueries` and `countsTheTermsOfTermVectors`; `SearchMemoryTest.countsTheReadersOfOpenScrollsUntilTheyEnd`.
-Only the reproductions on a real heap show the dropping of compiled queries and L8.
+**Tests.** `SearchMemoryApiTest.countsTheScoresThatEachClauseKeeps`, `countsTheValuesOfTermsQueries` and `countsTheTermsOfTermVectors`; `SearchMemoryTest.countsTheReadersOfOpenScrollsUntilTheyEnd`;
+`SearchMemoryApiTest.countsCollapseKeysAndFinishedRankingsWhileASearchRuns`. Only the reproduction on a real heap shows the dropping of compiled queries.

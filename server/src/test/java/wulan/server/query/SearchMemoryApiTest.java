@@ -3,6 +3,8 @@ package wulan.server.query;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -317,6 +319,47 @@ class SearchMemoryApiTest {
 
     assertExceedsResponseMemory(
         "/scored/_search", "{'query':{'bool':{'should':[" + clauses + "]}}}");
+  }
+
+  /** Each finished result has at least 15 MB, and the limit stops its search before that. */
+  @Test
+  void countsCollapseKeysAndFinishedRankingsWhileASearchRuns() {
+    new SearchServer(cluster.getUri(0))
+        .loadIndex(
+            "grouped",
+            """
+            {"settings": {"number_of_shards": 1, "number_of_replicas": 0},
+             "mappings": {"properties": {"group": {"type": "keyword"}}}}
+            """,
+            IntStream.range(0, 1_000)
+                .mapToObj(id -> Json.createObject().put("id", id).put("group", id + "x".repeat(15_000)))
+                .toList());
+    String queries = Collections.nCopies(5, "{'match_all':{}}").toString();
+
+    assertStopsNearTheLimit("{'from':990,'collapse':{'field':'group'}}");
+    assertStopsNearTheLimit("{'query':{'hybrid':{'pagination_depth':220,'queries':%s}},'collapse':{'field':'group'}}".formatted(queries));
+  }
+
+  private static void assertStopsNearTheLimit(String body) {
+    Matcher required =
+        Pattern.compile("needs at least \\[(\\d+)] bytes")
+            .matcher(cluster.sendExpecting(429, "POST", "/grouped/_search", body).toString());
+    assertThat(required.find()).isTrue();
+    assertThat(Long.parseLong(required.group(1))).isLessThan(14_000_000);
+  }
+
+  @Test
+  void rendersManyFieldCapabilitiesOffTheEventLoops() throws Exception {
+    String path = "/_nodes/stats/thread_pool?filter_path=nodes.*.thread_pool.request.completed";
+    long completedCount = sumCompletedTasks(path);
+
+    cluster.sendExpecting(200, "GET", "/wide/_field_caps?fields=*", null);
+
+    TestCluster.waitUntil(() -> sumCompletedTasks(path) > completedCount);
+  }
+
+  private static long sumCompletedTasks(String path) {
+    return cluster.sendExpecting(200, "GET", path, null).findValues("completed").stream().mapToLong(JsonNode::asLong).sum();
   }
 
   @Test
