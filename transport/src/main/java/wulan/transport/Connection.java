@@ -301,7 +301,7 @@ final class Connection extends ByteToMessageDecoder {
             LOG,
             "closing the connection with {}: {}; its cluster has finalized an upgrade, so this node needs the newer release",
             sender.address(),
-            exception.getMessage());
+            String.valueOf(exception.getMessage()));
       }
       close();
       return;

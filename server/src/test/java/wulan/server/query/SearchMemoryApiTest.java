@@ -3,8 +3,6 @@ package wulan.server.query;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -13,6 +11,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -332,12 +332,15 @@ class SearchMemoryApiTest {
              "mappings": {"properties": {"group": {"type": "keyword"}}}}
             """,
             IntStream.range(0, 1_000)
-                .mapToObj(id -> Json.createObject().put("id", id).put("group", id + "x".repeat(15_000)))
+                .mapToObj(
+                    id -> Json.createObject().put("id", id).put("group", id + "x".repeat(15_000)))
                 .toList());
     String queries = Collections.nCopies(5, "{'match_all':{}}").toString();
 
     assertStopsNearTheLimit("{'from':990,'collapse':{'field':'group'}}");
-    assertStopsNearTheLimit("{'query':{'hybrid':{'pagination_depth':220,'queries':%s}},'collapse':{'field':'group'}}".formatted(queries));
+    assertStopsNearTheLimit(
+        "{'query':{'hybrid':{'pagination_depth':220,'queries':%s}},'collapse':{'field':'group'}}"
+            .formatted(queries));
   }
 
   private static void assertStopsNearTheLimit(String body) {
@@ -359,7 +362,9 @@ class SearchMemoryApiTest {
   }
 
   private static long sumCompletedTasks(String path) {
-    return cluster.sendExpecting(200, "GET", path, null).findValues("completed").stream().mapToLong(JsonNode::asLong).sum();
+    return cluster.sendExpecting(200, "GET", path, null).findValues("completed").stream()
+        .mapToLong(JsonNode::asLong)
+        .sum();
   }
 
   @Test
