@@ -1,6 +1,7 @@
 package wulan.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -166,6 +167,12 @@ class JavaClientTest {
           "{'persistent':{'cluster.routing.allocation.enable':'none'}}");
       cluster.sendOk("PUT", "/unassigned?wait_for_active_shards=0", null);
 
+      assertThatThrownBy(client::count).hasMessageContaining("1 of 2 shards failed");
+      cluster.sendExpecting(
+          200,
+          "PUT",
+          "/_cluster/settings",
+          "{'persistent':{'search.default_allow_partial_results':true}}");
       assertThat(client.count().shards().failures())
           .singleElement()
           .satisfies(failure -> assertThat(failure.index()).isEqualTo("unassigned"));

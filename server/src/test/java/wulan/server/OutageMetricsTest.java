@@ -38,10 +38,13 @@ class OutageMetricsTest {
 
     cluster.stopNode(1);
     cluster.sendOk("GET", "/_cluster/health?wait_for_nodes=1", null);
-    cluster.sendOk("GET", "/cars/_search", null);
-    cluster.sendOk("GET", "/cars/_count", null);
+    cluster.sendOk("GET", "/cars/_search?allow_partial_search_results=true", null);
+    cluster.sendOk("GET", "/cars/_count?allow_partial_search_results=true", null);
     cluster.sendExpecting(
-        200, "POST", "/_msearch", "{'index':'cars'}\n{}\n{'index':'absent'}\n{}\n");
+        200,
+        "POST",
+        "/_msearch?allow_partial_search_results=true",
+        "{'index':'cars'}\n{}\n{'index':'absent'}\n{}\n");
 
     assertThat(listSamples())
         .contains(

@@ -41,6 +41,12 @@ class RecordedRequestsTest {
   void answersAsOpenSearchDoes(String name, @TempDir Path directory) throws IOException {
     try (TestCluster cluster = new TestCluster(directory, 2);
         AutoCloseableSoftAssertions softly = new AutoCloseableSoftAssertions()) {
+      // The responses were recorded with OpenSearch's default.
+      cluster.sendExpecting(
+          200,
+          "PUT",
+          "/_cluster/settings",
+          "{'persistent': {'search.default_allow_partial_results': true}}");
       for (JsonNode step : readSteps(name)) {
         JsonNode body = step.path("body");
         TestCluster.Response response =

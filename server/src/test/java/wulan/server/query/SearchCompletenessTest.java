@@ -93,9 +93,12 @@ class SearchCompletenessTest {
   @ParameterizedTest
   @ValueSource(strings = {"asc", "desc"})
   void pagesWithSearchAfterOverAFieldWithSeveralNumericTypes(String order) {
+    // The last two prices are omitted. A range query for that would fail on the integer field.
+    List<String> omittedIds =
+        NUMERIC_TYPES.stream().map(type -> "'%1$s10', '%1$s11'".formatted(type)).toList();
     String options =
-        "'query': {'range': {'price': {'lt': 1e17}}}, 'sort': [{'price': '%s'}, '_id']"
-            .formatted(order);
+        "'query': {'bool': {'filter': {'exists': {'field': 'price'}}, 'must_not': {'ids': {'values': %s}}}}, 'sort': [{'price': '%s'}, '_id']"
+            .formatted(omittedIds, order);
     List<String> expectedIds =
         listIds(sendPost("/prices-*/_search", "{'size': 100, %s}".formatted(options)));
     List<String> ids = new ArrayList<>();
