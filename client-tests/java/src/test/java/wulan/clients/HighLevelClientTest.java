@@ -11,6 +11,19 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.opensearch.action.admin.cluster.health.ClusterHealthRequest;
+import org.opensearch.action.admin.cluster.node.tasks.list.ListTasksRequest;
+import org.opensearch.action.admin.cluster.repositories.cleanup.CleanupRepositoryRequest;
+import org.opensearch.action.admin.cluster.repositories.delete.DeleteRepositoryRequest;
+import org.opensearch.action.admin.cluster.repositories.get.GetRepositoriesRequest;
+import org.opensearch.action.admin.cluster.repositories.put.PutRepositoryRequest;
+import org.opensearch.action.admin.cluster.repositories.verify.VerifyRepositoryRequest;
+import org.opensearch.action.admin.cluster.settings.ClusterGetSettingsRequest;
+import org.opensearch.action.admin.cluster.settings.ClusterUpdateSettingsRequest;
+import org.opensearch.action.admin.cluster.snapshots.create.CreateSnapshotRequest;
+import org.opensearch.action.admin.cluster.snapshots.delete.DeleteSnapshotRequest;
+import org.opensearch.action.admin.cluster.snapshots.get.GetSnapshotsRequest;
+import org.opensearch.action.admin.cluster.snapshots.restore.RestoreSnapshotRequest;
+import org.opensearch.action.admin.cluster.snapshots.status.SnapshotsStatusRequest;
 import org.opensearch.action.admin.indices.alias.IndicesAliasesRequest;
 import org.opensearch.action.admin.indices.alias.IndicesAliasesRequest.AliasActions;
 import org.opensearch.action.admin.indices.alias.get.GetAliasesRequest;
@@ -21,8 +34,11 @@ import org.opensearch.action.admin.indices.open.OpenIndexRequest;
 import org.opensearch.action.admin.indices.refresh.RefreshRequest;
 import org.opensearch.action.admin.indices.settings.get.GetSettingsRequest;
 import org.opensearch.action.admin.indices.settings.put.UpdateSettingsRequest;
+import org.opensearch.action.admin.indices.validate.query.ValidateQueryRequest;
 import org.opensearch.action.bulk.BulkRequest;
 import org.opensearch.action.delete.DeleteRequest;
+import org.opensearch.action.explain.ExplainRequest;
+import org.opensearch.action.fieldcaps.FieldCapabilitiesRequest;
 import org.opensearch.action.get.GetRequest;
 import org.opensearch.action.get.MultiGetRequest;
 import org.opensearch.action.index.IndexRequest;
@@ -36,15 +52,29 @@ import org.opensearch.action.search.SearchScrollRequest;
 import org.opensearch.action.update.UpdateRequest;
 import org.opensearch.client.RestClient;
 import org.opensearch.client.RestHighLevelClient;
+import org.opensearch.client.RethrottleRequest;
 import org.opensearch.client.core.CountRequest;
+import org.opensearch.client.core.GetSourceRequest;
+import org.opensearch.client.core.MultiTermVectorsRequest;
+import org.opensearch.client.core.TermVectorsRequest;
+import org.opensearch.client.indices.AnalyzeRequest;
 import org.opensearch.client.indices.CloseIndexRequest;
+import org.opensearch.client.indices.ComposableIndexTemplateExistRequest;
 import org.opensearch.client.indices.CreateIndexRequest;
+import org.opensearch.client.indices.DeleteComposableIndexTemplateRequest;
+import org.opensearch.client.indices.GetComposableIndexTemplateRequest;
 import org.opensearch.client.indices.GetFieldMappingsRequest;
 import org.opensearch.client.indices.GetIndexRequest;
 import org.opensearch.client.indices.GetMappingsRequest;
+import org.opensearch.client.indices.PutComposableIndexTemplateRequest;
 import org.opensearch.client.indices.PutMappingRequest;
+import org.opensearch.client.tasks.CancelTasksRequest;
+import org.opensearch.client.tasks.GetTaskRequest;
+import org.opensearch.cluster.metadata.ComposableIndexTemplate;
 import org.opensearch.common.lucene.search.function.CombineFunction;
+import org.opensearch.common.settings.Settings;
 import org.opensearch.common.unit.TimeValue;
+import org.opensearch.core.tasks.TaskId;
 import org.opensearch.index.VersionType;
 import org.opensearch.index.query.QueryBuilder;
 import org.opensearch.index.query.QueryBuilders;
@@ -297,5 +327,130 @@ class HighLevelClientTest {
         .isEqualTo(LISTING_COUNT);
 
     assertThat(client.get(new GetRequest(copy, "1"), DEFAULT).getVersion()).isEqualTo(5);
+  }
+
+  @Test
+  void takesRestoresAndDeletesASnapshot() throws IOException {
+    var snapshots = client.snapshot();
+    snapshots.createRepository(
+        new PutRepositoryRequest(INDEX).type("fs").settings(Map.of("location", INDEX)), DEFAULT);
+    assertThat(snapshots.getRepository(new GetRepositoriesRequest(), DEFAULT).repositories())
+        .isNotEmpty();
+    assertThat(snapshots.verifyRepository(new VerifyRepositoryRequest(INDEX), DEFAULT).getNodes())
+        .isNotEmpty();
+
+    var creation = new CreateSnapshotRequest(INDEX, "first").indices(INDEX).waitForCompletion(true);
+    assertThat(snapshots.create(creation, DEFAULT).getSnapshotInfo().indices())
+        .containsExactly(INDEX);
+    assertThat(snapshots.get(new GetSnapshotsRequest(INDEX), DEFAULT).getSnapshots()).hasSize(1);
+    var status = new SnapshotsStatusRequest(INDEX, new String[] {"first"});
+    assertThat(snapshots.status(status, DEFAULT).getSnapshots()).hasSize(1);
+    var restore =
+        new RestoreSnapshotRequest(INDEX, "first")
+            .renamePattern(INDEX)
+            .renameReplacement(INDEX + "-restored")
+            .waitForCompletion(true);
+    assertThat(snapshots.restore(restore, DEFAULT).getRestoreInfo().failedShards()).isZero();
+    assertThat(client.count(new CountRequest(INDEX + "-restored"), DEFAULT).getCount())
+        .isEqualTo(LISTING_COUNT);
+
+    assertThat(
+            snapshots.delete(new DeleteSnapshotRequest(INDEX, "first"), DEFAULT).isAcknowledged())
+        .isTrue();
+    assertThat(snapshots.cleanupRepository(new CleanupRepositoryRequest(INDEX), DEFAULT).result())
+        .isNotNull();
+    assertThat(
+            snapshots
+                .deleteRepository(new DeleteRepositoryRequest(INDEX), DEFAULT)
+                .isAcknowledged())
+        .isTrue();
+  }
+
+  @Test
+  void listsRethrottlesAndCancelsAJob() throws IOException {
+    var job = new UpdateByQueryRequest(INDEX).setBatchSize(1).setRequestsPerSecond(0.001f);
+    TaskId id = new TaskId(client.submitUpdateByQueryTask(job, DEFAULT).getTask());
+
+    assertThat(
+            client.updateByQueryRethrottle(new RethrottleRequest(id, 0.002f), DEFAULT).getTasks())
+        .hasSize(1);
+    assertThat(client.tasks().list(new ListTasksRequest(), DEFAULT).getTasks()).isNotEmpty();
+    var get = new GetTaskRequest(id.getNodeId(), id.getId());
+    assertThat(client.tasks().get(get, DEFAULT).orElseThrow().isCompleted()).isFalse();
+    var cancellation =
+        new CancelTasksRequest.Builder()
+            .withTaskId(new org.opensearch.client.tasks.TaskId(id.toString()))
+            .build();
+    assertThat(client.tasks().cancel(cancellation, DEFAULT).getTasks()).hasSize(1);
+    assertThat(
+            client.tasks().get(get.setWaitForCompletion(true), DEFAULT).orElseThrow().isCompleted())
+        .isTrue();
+  }
+
+  @Test
+  void validatesAQuery() throws IOException {
+    for (String price : List.of("1", "cheap")) {
+      var request = new ValidateQueryRequest(INDEX).query(QueryBuilders.termQuery("price", price));
+      request.explain(true);
+
+      assertThat(client.indices().validateQuery(request, DEFAULT).isValid())
+          .isEqualTo(price.equals("1"));
+    }
+  }
+
+  @Test
+  void inspectsFieldsAndDocuments() throws IOException {
+    assertThat(client.ping(DEFAULT)).isTrue();
+    assertThat(client.existsSource(new GetSourceRequest(INDEX, "1"), DEFAULT)).isTrue();
+    assertThat(client.getSource(new GetSourceRequest(INDEX, "1"), DEFAULT).getSource())
+        .containsKey("price");
+    var explanation =
+        new ExplainRequest(INDEX, "0").query(QueryBuilders.matchQuery("title", "sepeda"));
+    assertThat(client.explain(explanation, DEFAULT).isMatch()).isTrue();
+    var capabilities = new FieldCapabilitiesRequest().indices(INDEX).fields("price");
+    assertThat(client.fieldCaps(capabilities, DEFAULT).getField("price")).containsKey("long");
+    var analysis = AnalyzeRequest.withField(INDEX, "title", "sepeda lipat");
+    assertThat(client.indices().analyze(analysis, DEFAULT).getTokens()).hasSize(2);
+    TermVectorsRequest vectors = new TermVectorsRequest(INDEX, "0");
+    vectors.setFields("title");
+    vectors.setFieldStatistics(false);
+    MultiTermVectorsRequest multiple = new MultiTermVectorsRequest();
+    multiple.add(vectors);
+    assertThat(client.termvectors(vectors, DEFAULT).getTermVectorsList()).hasSize(1);
+    assertThat(client.mtermvectors(multiple, DEFAULT).getTermVectorsResponses()).hasSize(1);
+  }
+
+  @Test
+  void managesTemplatesAndClusterSettings() throws IOException {
+    var indices = client.indices();
+    var template =
+        new ComposableIndexTemplate(List.of(INDEX + "-new-*"), null, null, null, null, null);
+    indices.putIndexTemplate(
+        new PutComposableIndexTemplateRequest().name(INDEX).indexTemplate(template), DEFAULT);
+    assertThat(indices.existsIndexTemplate(new ComposableIndexTemplateExistRequest(INDEX), DEFAULT))
+        .isTrue();
+    assertThat(
+            indices
+                .getIndexTemplate(new GetComposableIndexTemplateRequest(INDEX), DEFAULT)
+                .getIndexTemplates())
+        .containsOnlyKeys(INDEX);
+    indices.deleteIndexTemplate(new DeleteComposableIndexTemplateRequest(INDEX), DEFAULT);
+
+    String key = "cluster.max_shards_per_node";
+    client
+        .cluster()
+        .putSettings(
+            new ClusterUpdateSettingsRequest().transientSettings(Map.of(key, 5000)), DEFAULT);
+    assertThat(
+            client
+                .cluster()
+                .getSettings(new ClusterGetSettingsRequest().includeDefaults(true), DEFAULT)
+                .getSetting(key))
+        .isEqualTo("5000");
+    client
+        .cluster()
+        .putSettings(
+            new ClusterUpdateSettingsRequest().transientSettings(Settings.builder().putNull(key)),
+            DEFAULT);
   }
 }

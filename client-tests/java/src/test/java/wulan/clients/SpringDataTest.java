@@ -2,6 +2,7 @@ package wulan.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -65,6 +66,12 @@ class SpringDataTest {
       try (Stream<SearchHit<Listing>> hits =
           template.searchForStream(pagedQuery, Listing.class).stream()) {
         assertThat(hits.map(SearchHit::getContent)).containsExactlyElementsOf(saved);
+      }
+      for (long seconds : List.of(60L, 100L)) {
+        String id =
+            template.openPointInTime(
+                template.getIndexCoordinatesFor(Listing.class), Duration.ofSeconds(seconds));
+        assertThat(template.closePointInTime(id)).isTrue();
       }
       assertThat(listings.deleteByPriceGreaterThan(7)).isEqualTo(2);
       listings.deleteById("0");
