@@ -227,6 +227,9 @@ class RepositoryIdentityTest {
     backups.takeSnapshot("backups/tuesday", "cars");
     TestCluster.waitUntil(() -> findRetentionRegister() != null);
     RetentionRegister register = findRetentionRegister();
+    // An earlier retention can have created the register, and this snapshot's would overwrite it.
+    long generation = openRepository().readRoot().generation();
+    TestCluster.waitUntil(() -> register.readContent().content().rootGeneration() >= generation);
     register.replaceContent(
         register.readContent(), new RetentionRegister.Content(1, false, 0, List.of()));
 
