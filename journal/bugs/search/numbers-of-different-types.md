@@ -6,7 +6,7 @@
 
 **Fix.** `GroupCounts` normalizes keys, and refuses a number beside a keyword. An integral double has the hash of the long, from format version 5 on, because nodes that disagreed would count it twice. `SortWidening` sets `numeric_type` on a key that is a 32-bit integer in only some indices.
 
-Not fixed: with a `long` in one index and a floating-point type in another, neither type holds all values, so the key is not widened. `top_hits` is not widened either.
+Not fixed: with a `long` in one index and a floating-point type in another, neither type holds all values, so the key is not widened, and a missing long sorts before a double above 2^63.
 
 **Cost.** Beside a floating-point field, the sort values of integers are printed as doubles.
 

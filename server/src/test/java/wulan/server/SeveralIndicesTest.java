@@ -1,5 +1,6 @@
 package wulan.server;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -20,12 +21,12 @@ class SeveralIndicesTest {
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws IOException {
     cluster = new TestCluster(directory, 2);
-    createIndex("integer", "7", "null");
-    createIndex("long", "7", "3000000000");
-    createIndex("double", "7", "7.5", "3000000000");
-    createIndex("float", "7", "7.5");
-    createIndex("keyword", "7");
-    createIndex("date", "null", "null");
+    createIndex("integer", "integer", "7", "null");
+    createIndex("long", "long", "7", "3000000000");
+    createIndex("double", "double", "7", "7.5", "3000000000");
+    createIndex("float", "float", "7", "7.5");
+    createIndex("keyword", "keyword", "7");
+    createIndex("date", "date", "null", "null");
   }
 
   @AfterAll
@@ -33,15 +34,14 @@ class SeveralIndicesTest {
     cluster.close();
   }
 
-  private static void createIndex(String type, String... values) {
+  private static void createIndex(String name, String type, String... values) {
     cluster.sendExpecting(
         200,
         "PUT",
-        "/" + type,
-        "{'settings': {'number_of_shards': 1}, 'mappings': {'properties': {'n': {'type': '%s'}}}}"
+        "/" + name, "{'settings': {'number_of_shards': 1}, 'mappings': {'properties': {'n': {'type': '%s'}}}}"
             .formatted(type));
     for (String value : values) {
-      cluster.sendExpecting(201, "POST", "/" + type + "/_doc?refresh", "{'n': " + value + "}");
+      cluster.sendExpecting(201, "POST", "/" + name + "/_doc?refresh", "{'n': " + value + "}");
     }
   }
 
@@ -77,6 +77,22 @@ class SeveralIndicesTest {
 
     assertThat(hits.get(hitCount - 1).at("/_source/n").isNull()).isTrue();
     assertThat(nextHits).containsExactly(hits.get(hitCount - 1));
+  }
+
+  @Test
+  void sortsAMissingIntegerLastInTopHits() {
+    JsonNode response = searchIndices("integer,long", "{'aggs': {'a': {'top_hits': {'size': 4, 'sort': ['n']}}}}");
+
+    assertThat(response.at("/aggregations/a/hits/hits/3/_source/n").isNull()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("a missing long sorts as 2^63 - 1, before greater values of another index")
+  void sortsAMissingLongAfterEveryDouble() {
+    createIndex("sparse", "long", "null");
+    createIndex("huge", "double", "1e19");
+
+    assertThat(searchIndices("sparse,huge", "{'sort': ['n']}").at("/hits/hits").findValuesAsText("_index")).containsExactly("huge", "sparse");
   }
 
   @ParameterizedTest

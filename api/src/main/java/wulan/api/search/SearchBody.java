@@ -154,12 +154,12 @@ public record SearchBody(
         newComposition);
   }
 
-  public SearchBody withSort(List<SortKey> sort) {
+  public SearchBody withHits(HitsRequest newHits) {
     return new SearchBody(
         query,
         postFilter,
         minScore,
-        new HitsRequest(hits.from(), hits.size(), sort, hits.trackScores(), hits.fetch()),
+        newHits,
         searchAfter,
         collapse,
         totalHitsLimit,

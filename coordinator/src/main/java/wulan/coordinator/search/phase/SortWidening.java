@@ -1,5 +1,9 @@
 package wulan.coordinator.search.phase;
 
+import java.util.List;
+import wulan.api.search.HitsRequest;
+import wulan.api.aggregation.AggregationType;
+import wulan.api.aggregation.Aggregation;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.SearchBody;
 import wulan.api.search.SortKey;
@@ -17,9 +21,25 @@ final class SortWidening {
   private SortWidening() {}
 
   static SearchBody widenKeys(SearchBody body, SearchTargets targets) {
-    return targets.indices().size() < 2 || body.hits().sort().isEmpty()
+    return targets.indices().size() < 2
         ? body
-        : body.withSort(body.hits().sort().stream().map(key -> widenKey(key, targets)).toList());
+        : body.withHits(widenKeys(body.hits(), targets)).withAggregations(widenKeys(body.aggregations(), targets));
+  }
+
+  private static List<Aggregation> widenKeys(List<Aggregation> aggregations, SearchTargets targets) {
+    return aggregations.stream()
+        .map(aggregation -> new Aggregation(
+            aggregation.name(),
+            aggregation.type() instanceof AggregationType.TopHits(HitsRequest hits)
+                ? new AggregationType.TopHits(widenKeys(hits, targets))
+                : aggregation.type(),
+            widenKeys(aggregation.children(), targets),
+            aggregation.meta()))
+        .toList();
+  }
+
+  private static HitsRequest widenKeys(HitsRequest hits, SearchTargets targets) {
+    return new HitsRequest(hits.from(), hits.size(), hits.sort().stream().map(key -> widenKey(key, targets)).toList(), hits.trackScores(), hits.fetch());
   }
 
   private static SortKey widenKey(SortKey key, SearchTargets targets) {
