@@ -1,6 +1,5 @@
 package wulan.server;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -13,6 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Searches of indices that give one field different types. */
 class SeveralIndicesTest {
@@ -38,7 +38,8 @@ class SeveralIndicesTest {
     cluster.sendExpecting(
         200,
         "PUT",
-        "/" + name, "{'settings': {'number_of_shards': 1}, 'mappings': {'properties': {'n': {'type': '%s'}}}}"
+        "/" + name,
+        "{'settings': {'number_of_shards': 1}, 'mappings': {'properties': {'n': {'type': '%s'}}}}"
             .formatted(type));
     for (String value : values) {
       cluster.sendExpecting(201, "POST", "/" + name + "/_doc?refresh", "{'n': " + value + "}");
@@ -81,7 +82,8 @@ class SeveralIndicesTest {
 
   @Test
   void sortsAMissingIntegerLastInTopHits() {
-    JsonNode response = searchIndices("integer,long", "{'aggs': {'a': {'top_hits': {'size': 4, 'sort': ['n']}}}}");
+    JsonNode response =
+        searchIndices("integer,long", "{'aggs': {'a': {'top_hits': {'size': 4, 'sort': ['n']}}}}");
 
     assertThat(response.at("/aggregations/a/hits/hits/3/_source/n").isNull()).isTrue();
   }
@@ -92,7 +94,11 @@ class SeveralIndicesTest {
     createIndex("sparse", "long", "null");
     createIndex("huge", "double", "1e19");
 
-    assertThat(searchIndices("sparse,huge", "{'sort': ['n']}").at("/hits/hits").findValuesAsText("_index")).containsExactly("huge", "sparse");
+    assertThat(
+            searchIndices("sparse,huge", "{'sort': ['n']}")
+                .at("/hits/hits")
+                .findValuesAsText("_index"))
+        .containsExactly("huge", "sparse");
   }
 
   @ParameterizedTest

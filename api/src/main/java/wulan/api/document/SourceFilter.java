@@ -129,7 +129,8 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
   private static boolean maySelectBelow(List<String> patterns, String path) {
     for (String pattern : patterns) {
       int wildcardIndex = pattern.indexOf('*');
-      if (wildcardIndex >= 0 && wildcardIndex <= path.length()
+      boolean hasWildcardInPath = wildcardIndex >= 0 && wildcardIndex <= path.length();
+      if (hasWildcardInPath
           ? pattern.regionMatches(0, path, 0, wildcardIndex)
           : path.isEmpty()
               || (pattern.startsWith(path) && pattern.startsWith(".", path.length()))) {

@@ -1,10 +1,10 @@
 package wulan.coordinator.search.phase;
 
 import java.util.List;
-import wulan.api.search.HitsRequest;
-import wulan.api.aggregation.AggregationType;
-import wulan.api.aggregation.Aggregation;
 import org.jspecify.annotations.Nullable;
+import wulan.api.aggregation.Aggregation;
+import wulan.api.aggregation.AggregationType;
+import wulan.api.search.HitsRequest;
 import wulan.api.search.SearchBody;
 import wulan.api.search.SortKey;
 import wulan.coordinator.search.routing.SearchTargets;
@@ -23,23 +23,32 @@ final class SortWidening {
   static SearchBody widenKeys(SearchBody body, SearchTargets targets) {
     return targets.indices().size() < 2
         ? body
-        : body.withHits(widenKeys(body.hits(), targets)).withAggregations(widenKeys(body.aggregations(), targets));
+        : body.withHits(widenKeys(body.hits(), targets))
+            .withAggregations(widenKeys(body.aggregations(), targets));
   }
 
-  private static List<Aggregation> widenKeys(List<Aggregation> aggregations, SearchTargets targets) {
+  private static List<Aggregation> widenKeys(
+      List<Aggregation> aggregations, SearchTargets targets) {
     return aggregations.stream()
-        .map(aggregation -> new Aggregation(
-            aggregation.name(),
-            aggregation.type() instanceof AggregationType.TopHits(HitsRequest hits)
-                ? new AggregationType.TopHits(widenKeys(hits, targets))
-                : aggregation.type(),
-            widenKeys(aggregation.children(), targets),
-            aggregation.meta()))
+        .map(
+            aggregation ->
+                new Aggregation(
+                    aggregation.name(),
+                    aggregation.type() instanceof AggregationType.TopHits(HitsRequest hits)
+                        ? new AggregationType.TopHits(widenKeys(hits, targets))
+                        : aggregation.type(),
+                    widenKeys(aggregation.children(), targets),
+                    aggregation.meta()))
         .toList();
   }
 
   private static HitsRequest widenKeys(HitsRequest hits, SearchTargets targets) {
-    return new HitsRequest(hits.from(), hits.size(), hits.sort().stream().map(key -> widenKey(key, targets)).toList(), hits.trackScores(), hits.fetch());
+    return new HitsRequest(
+        hits.from(),
+        hits.size(),
+        hits.sort().stream().map(key -> widenKey(key, targets)).toList(),
+        hits.trackScores(),
+        hits.fetch());
   }
 
   private static SortKey widenKey(SortKey key, SearchTargets targets) {
