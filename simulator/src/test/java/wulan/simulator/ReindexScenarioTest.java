@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -37,6 +38,7 @@ import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.Json;
 import wulan.runtime.Nanos;
+import wulan.runtime.network.NodeAddress;
 import wulan.simulation.Simulation;
 import wulan.simulator.cluster.ClusterShape;
 import wulan.simulator.cluster.NodeProcess;
@@ -74,6 +76,9 @@ class ReindexScenarioTest {
   private long moveEndNanos;
   private int movingCount;
 
+  /** When the source last acknowledged the end of a routing of an ID. A live one has no entry. */
+  private final Map<List<String>, Long> endNanosByDocument = new HashMap<>();
+
   static LongStream listSeeds() {
     return LongStream.rangeClosed(1, Long.getLong("wulan.reindex.seeds", 40));
   }
@@ -95,6 +100,16 @@ class ReindexScenarioTest {
                   !MessageKinds.computeKind(message).matches(".*(WriteRequest|BatchResult)")
                       || random.nextInt(25) > 0);
     }
+    Map<NodeAddress, Long> lastBatchNanosByNode = new HashMap<>();
+    simulation
+        .getNetwork()
+        .addFilter(
+            (_, destination, message) -> {
+              if (MessageKinds.computeKind(message).endsWith("RunBatch")) {
+                lastBatchNanosByNode.put(destination, simulation.getNanos());
+              }
+              return true;
+            });
     Map<String, String> routingsById = writeDocuments();
     Job job = startReindex(random.nextBoolean() ? 10 : 200, RequestAuthorization.IRREVOCABLE);
     moveEndNanos = simulation.getNanos() + Nanos.ofSeconds(seed % 3 == 0 ? 200 : 5);
@@ -112,7 +127,28 @@ class ReindexScenarioTest {
     IDS.forEach(id -> assertThat(countCopies(id)).as(id).isBetween(1L, 2L));
     long copyCount = IDS.stream().mapToLong(this::countCopies).sum();
     assertThat(summary.slices()).containsExactly(new JobCounts(copyCount, 0, 0, 0, 0, 0));
-    assertThat(copyCount).isLessThanOrEqualTo(IDS.size() + 2);
+    // The job must have seen every delete that preceded its last read of that shard.
+    for (String id : IDS) {
+      List<String> routings = listCopiedRoutings(id);
+      for (String routing : routings.size() > 1 ? routings : List.<String>of()) {
+        assertThat(endNanosByDocument.getOrDefault(List.of(id, routing), Long.MAX_VALUE))
+            .as("the end of %s under the routing %s", id, routing)
+            .isGreaterThan(lastBatchNanosByNode.get(findSourceNode(routing)));
+      }
+    }
+  }
+
+  private NodeAddress findSourceNode(String routing) {
+    ClusterState state = getState();
+    return state
+        .getNode(
+            state
+                .getIndex("source")
+                .shards()
+                .get(computeShard("source", routing))
+                .findActivePrimary(state)
+                .nodeId())
+        .getAddress();
   }
 
   /** The nodes of the job and of its shards fail too, so a log can end within a batch. */
@@ -282,7 +318,12 @@ class ReindexScenarioTest {
       return;
     }
     String next = checked.cluster.drawElement(ROUTINGS);
-    Runnable repeat = () -> scheduleMove(id, next, maxPauseNanos);
+    Runnable repeat =
+        () -> {
+          endNanosByDocument.put(List.of(id, routing), simulation.getNanos());
+          endNanosByDocument.remove(List.of(id, next));
+          scheduleMove(id, next, maxPauseNanos);
+        };
     boolean sharesShard = computeShard("source", routing) == computeShard("source", next);
     simulation.scheduleEvent(
         random.nextLong(maxPauseNanos),
@@ -368,6 +409,10 @@ class ReindexScenarioTest {
 
   /** Returns how many shards of the copy have a live document {@code id}. */
   private long countCopies(String id) {
+    return listCopiedRoutings(id).size();
+  }
+
+  private List<String> listCopiedRoutings(String id) {
     Map<Integer, DocumentRead> readsByShard = new TreeMap<>();
     for (String routing : ROUTINGS) {
       readsByShard.put(computeShard("copy", routing), new DocumentRead("copy", id, routing, false));
@@ -381,7 +426,10 @@ class ReindexScenarioTest {
                     .services()
                     .getDocumentCoordinator()
                     .readDocuments(List.copyOf(readsByShard.values()), done));
-    return outcomes.stream().filter(outcome -> outcome.document() != null).count();
+    return outcomes.stream()
+        .filter(outcome -> outcome.document() != null)
+        .map(outcome -> outcome.document().routing())
+        .toList();
   }
 
   private int computeShard(String index, String routing) {
