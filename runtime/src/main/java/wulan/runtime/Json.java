@@ -3,6 +3,7 @@ package wulan.runtime;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamWriteConstraints;
+import com.fasterxml.jackson.core.json.UTF8StreamJsonParser;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -68,6 +69,13 @@ public final class Json {
     try (JsonParser parser = mapper.createParser(bytes, offset, length);
         NumberLiteralNode.Factory factory = new NumberLiteralNode.Factory(parser)) {
       JsonNode tree = mapper.reader(factory).readTree(parser);
+      if (tree != null && !(parser instanceof UTF8StreamJsonParser)) {
+        // The limit of a name is on its bytes in UTF-8, but this parser has counted characters.
+        try (JsonParser utf8Parser = mapper.createParser(toBytes(tree))) {
+          utf8Parser.nextToken();
+          utf8Parser.skipChildren();
+        }
+      }
       return tree == null ? mapper.missingNode() : tree;
     } catch (IOException exception) {
       throw toParseFailure(exception);

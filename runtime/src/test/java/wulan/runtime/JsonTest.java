@@ -1,5 +1,6 @@
 package wulan.runtime;
 
+import static java.nio.charset.StandardCharsets.UTF_16BE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -84,6 +85,14 @@ class JsonTest {
       assertThat(Json.parseJson(bytes).equals(object)).isTrue();
       assertThatThrownBy(() -> parseRequest(bytes)).hasMessageContaining("exceeds the maximum");
     }
+  }
+
+  /** A node of release 0.4.0 could not decode a longer name in the state of a mixed cluster. */
+  @Test
+  void limitsTheUtf8BytesOfANameInEveryEncoding() {
+    byte[] request = ("{\"" + "\u8eca".repeat(17_000) + "\":1}").getBytes(UTF_16BE);
+
+    assertThatThrownBy(() -> parseRequest(request)).hasMessageContaining("exceeds the maximum");
   }
 
   @Test

@@ -2,6 +2,7 @@ package wulan.coordinator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.util.RawValue;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -275,7 +276,8 @@ final class ControlPlaneCluster {
                 new StateChange.PutSettings(
                     new Settings(
                         new TreeMap<>(
-                            Map.of("key", Json.createObject().put("x".repeat(60_000), 1)))),
+                            Map.of(
+                                "key", Json.createObject().putRawValue("a", new RawValue("{"))))),
                     Settings.EMPTY));
         case PutRouting put ->
             builder.applyChange(new StateChange.PutShard(put.shardId(), put.routing()));

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -189,7 +190,7 @@ class MetadataLimitsTest {
   @Test
   void undecodableRequestOfTheMastersOwnNodeIsRefused() {
     assertRefused(
-        createTemplateRequest("t", Json.createObject().put("\u8eca".repeat(17_000), 1)),
+        createTemplateRequest("t", Json.createObject().putRawValue("a", new RawValue("{"))),
         400,
         "cannot be stored");
     assertRefused(
