@@ -49,7 +49,8 @@ class SharedIndexRestartTest {
     byte[] applyTo(byte[] content) {
       byte[] damaged = content.clone();
       switch (this) {
-        case FLIPPED_BIT -> damaged[content.length / 2] ^= 1;
+        // The middle of the index, which two sectors of padding follow.
+        case FLIPPED_BIT -> damaged[(content.length - 2 * 4096) / 2] ^= 1;
         case ZEROED_START -> Arrays.fill(damaged, 0, content.length / 2, (byte) 0);
         case TRUNCATED -> damaged = Arrays.copyOf(content, content.length / 2);
         case EMPTY -> damaged = new byte[0];
