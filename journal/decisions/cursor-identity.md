@@ -19,3 +19,14 @@ With `rescore` or `hybrid`, a score depends on the order of ties, so all shown h
 **The token is not authenticated.** A forged time would move the `now` of an alias filter that confines a credential. So `ShardSearchRequest` has a second time for those filters.
 
 **Cost.** The token grows by 12 characters for each tie, or 24 with `collapse`. Two of 10,000 hits have the same hash with a probability below 10^-10.
+The IDs cost about 3 µs for each ranked hit.
+
+One node with 4 shards and 50,000 listings, 20 hits by price, one client that alternates between 0.4.0 and the new build, on a shared machine at a load of 50 to 130.
+The figures are the medians of three runs, in ms.
+
+| search | 0.4.0 | new |
+|---|---|---|
+| without a cursor | 1.61, 1.21, 1.18 | 1.61, 1.24, 1.12 |
+| cursor, page 1 | 0.99, 0.85, 0.84 | 1.13, 1.00, 0.90 |
+| cursor, page 10 | 1.04, 1.08, 0.97 | 1.67, 1.63, 1.58 |
+| cursor, page 100 | 2.91, 2.84, 2.74 | 9.28, 8.94, 8.70 |
