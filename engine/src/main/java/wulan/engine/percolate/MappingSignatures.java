@@ -41,6 +41,10 @@ final class MappingSignatures {
   private static final LoadingCache<IndexSchema, MappingSignatures> BY_SCHEMA =
       Caffeine.newBuilder().executor(Runnable::run).weakKeys().build(MappingSignatures::new);
 
+  /** Each percolation with a dynamic field has its own schema, and definitions can be large. */
+  private static final LoadingCache<AnalysisSettings, Long> ANALYSIS_HASHES =
+      Caffeine.newBuilder().executor(Runnable::run).weakKeys().build(MappingSignatures::hashDefinitions);
+
   /** A copy of a schema that reports each name that is looked up to {@link #LOOKUP_LISTENER}. */
   private static final class ObservedSchema extends IndexSchema {
     ObservedSchema(IndexSchema schema) {
@@ -70,12 +74,7 @@ final class MappingSignatures {
     observedSchema = new ObservedSchema(schema);
     AnalysisSettings analysis = schema.getAnalyzers().getSettings();
     String rules = RULES_VERSION + " " + analysis.analysisVersion();
-    String definitions = analysis.definitions().toString();
-    long analysisHash =
-        Features.hashText(
-            GRAPH_FILTER_TYPES.stream().anyMatch(definitions::contains)
-                ? definitions + GRAPH_RULES_VERSION
-                : definitions);
+    long analysisHash = ANALYSIS_HASHES.get(analysis);
     StringBuilder allFields =
         new StringBuilder(rules + " " + analysisHash)
             .append(IndexSettings.DEFAULT_FIELD.getValue(schema.getSettings()));
@@ -100,6 +99,14 @@ final class MappingSignatures {
     }
     termsByName.put(ALL_FIELDS, createTerm(allFields.toString()));
     currentTerms = Set.copyOf(termsByName.values());
+  }
+
+  private static long hashDefinitions(AnalysisSettings analysis) {
+    String definitions = analysis.definitions().toString();
+    return Features.hashText(
+            GRAPH_FILTER_TYPES.stream().anyMatch(definitions::contains)
+                ? definitions + GRAPH_RULES_VERSION
+                : definitions);
   }
 
   static MappingSignatures getSignatures(IndexSchema schema) {

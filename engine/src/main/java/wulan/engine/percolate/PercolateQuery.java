@@ -60,7 +60,10 @@ public final class PercolateQuery extends IdentityQuery {
   record Matches(List<Integer> slots, float maxScore) {}
 
   private final Percolate request;
+
+  /** The index's schema with the dynamic fields that writes of the documents would add. */
   private final IndexSchema schema;
+
   private final long nowMillis;
   private final SavedQueryFields fields;
   private final HeapDocuments documents;
@@ -80,23 +83,36 @@ public final class PercolateQuery extends IdentityQuery {
               .formatted(request.field(), field.getMapping().getTypeName()));
     }
     this.request = request;
-    this.schema = schema;
     this.nowMillis = nowMillis;
     fields = new SavedQueryFields(field.getPath());
     List<List<Document>> blocks = new ArrayList<>();
-    request.documents().forEach(source -> blocks.add(parseDocument(source)));
+    IndexSchema mergedSchema = schema;
+    for (JsonNode source : request.documents()) {
+      Cancellation.getCurrent().checkNow();
+      byte[] json = ExactJson.encodeTree(source);
+      try {
+        mergedSchema = mergedSchema.checkNewSource(DOCUMENT_ID, json);
+      } catch (WulanException failure) {
+        if (mergedSchema == schema || !failure.getKind().isRequestError()) {
+          throw failure;
+        }
+        // The source conflicts with the dynamic fields of an earlier one, so its own are ignored.
+        IndexSchema sourceSchema = schema.checkNewSource(DOCUMENT_ID, json);
+        blocks.add(parseDocument(json, sourceSchema).stream().map(document -> removeNewFields(document, schema, sourceSchema)).toList());
+        continue;
+      }
+      blocks.add(parseDocument(json, mergedSchema));
+    }
+    this.schema = mergedSchema;
     try {
-      documents = new HeapDocuments(schema, blocks);
-      features = DocumentFeatures.readFeatures(documents, schema);
+      documents = new HeapDocuments(mergedSchema, blocks);
+      features = DocumentFeatures.readFeatures(documents, mergedSchema);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
   }
 
-  private List<Document> parseDocument(JsonNode source) {
-    Cancellation.getCurrent().checkNow();
-    byte[] json = ExactJson.encodeTree(source);
-    IndexSchema sourceSchema = schema.checkNewSource(DOCUMENT_ID, json);
+  private static List<Document> parseDocument(byte[] json, IndexSchema sourceSchema) {
     Operation operation =
         new Operation(
             1,
@@ -110,15 +126,12 @@ public final class PercolateQuery extends IdentityQuery {
             0);
     TaskMemory.reserveBytes(sourceSchema.estimateIndexingBytes(operation));
     List<Document> block = sourceSchema.parseDocument(operation);
-    if (sourceSchema != schema) {
-      block.replaceAll(document -> removeNewFields(document, sourceSchema));
-    }
     MetaFields.addFields(block, operation);
     return block;
   }
 
-  /** Saved searches are compiled for the index's mapping, so they ignore every other field. */
-  private Document removeNewFields(Document document, IndexSchema sourceSchema) {
+  /** Returns {@code document} without the fields that {@code sourceSchema} adds to {@code schema}. */
+  private static Document removeNewFields(Document document, IndexSchema schema, IndexSchema sourceSchema) {
     Document mapped = new Document();
     for (IndexableField field : document) {
       if (schema.findField(field.name()) != null || sourceSchema.findField(field.name()) == null) {

@@ -131,6 +131,31 @@ class PercolatorTest {
   }
 
   @Test
+  void searchesTheDynamicFieldsOfAListing() {
+    createIndex(
+        "unmapped",
+        "'title':{'type':'text'}",
+        "{'query_string':{'query':'bike AND NOT sold'}}",
+        "{'query_string':{'query':'sold'}}",
+        "{'match':{'title':'bike'}}");
+    String soldListing = "{'title':'bike','status':'sold'}";
+
+    assertThat(percolate("unmapped", soldListing)).containsExactly("1", "2");
+    assertThat(percolate("unmapped", "{'title':'bike','status':'new'}")).containsExactly("0", "2");
+    assertThat(
+            findPairs(
+                "unmapped",
+                List.of(
+                    Json.createObject().put("size", 1),
+                    Json.createObject().put("size", "large").put("title", "bike")),
+                0))
+        .containsExactlyInAnyOrder("0 matches 1", "2 matches 1");
+
+    sendOk("PUT", "/unmapped/_mapping", "{'dynamic':false}");
+    assertThat(percolate("unmapped", soldListing)).containsExactly("0", "2");
+  }
+
+  @Test
   void evaluatesNowAtTheTimeOfThePercolation() {
     createIndex(
         "recent",
