@@ -4,7 +4,7 @@
 
 **Cause.** `MappingMerger` took the path for a future dynamic field.
 
-**Fix.** A change that creates such a pair is a 400, whichever side is new, also from a dynamic template. An index that already has one still takes other changes.
+**Fix.** A change that creates such a pair is a 400, whichever side is new, also in a new dynamic template. An index that already has one still takes other changes.
 
 **Cost.** None.
 

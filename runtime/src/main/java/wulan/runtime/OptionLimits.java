@@ -16,11 +16,16 @@ public final class OptionLimits {
 
   /** Throws a 400 if {@code length} is over the limit, except in {@link #parseAccepted}. */
   public static void checkLength(String optionName, long length) {
-    if (length > MAX_LENGTH && !IS_ACCEPTED.isBound()) {
+    if (length > MAX_LENGTH && !isAccepted()) {
       throw WulanException.createIllegalArgument(
           "[%s] can have at most %d characters, but had %d"
               .formatted(optionName, MAX_LENGTH, length));
     }
+  }
+
+  /** Returns whether the caller runs inside {@link #parseAccepted}. */
+  public static boolean isAccepted() {
+    return IS_ACCEPTED.isBound();
   }
 
   /** Runs {@code parser} without the limit, on a definition that a cluster has already accepted. */

@@ -9,6 +9,7 @@ import java.util.Set;
 import wulan.engine.query.Regexps;
 import wulan.runtime.OptionLimits;
 import wulan.runtime.WulanException;
+import org.jspecify.annotations.Nullable;
 import wulan.runtime.regex.BoundedPattern;
 
 /**
@@ -54,16 +55,18 @@ public final class DefinitionLimits {
           "word_list");
 
   private final AnalysisSettings settings;
+  private final @Nullable AnalysisSettings accepted;
   private final Map<List<Object>, Long> sizesByReference = new HashMap<>();
   private long totalSize;
 
-  private DefinitionLimits(AnalysisSettings settings) {
+  private DefinitionLimits(AnalysisSettings settings, @Nullable AnalysisSettings accepted) {
+    this.accepted = accepted;
     this.settings = settings;
   }
 
-  /** Throws a 400 if the definitions of {@code settings} exceed a limit. */
-  public static void checkSettings(AnalysisSettings settings) {
-    DefinitionLimits limits = new DefinitionLimits(settings);
+  /** Throws a 400 if the definitions of {@code settings} exceed a limit. The options of a component that is unchanged from {@code accepted} are exempt. */
+  public static void checkSettings(AnalysisSettings settings, @Nullable AnalysisSettings accepted) {
+    DefinitionLimits limits = new DefinitionLimits(settings, accepted);
     for (Map.Entry<String, JsonNode> kind : settings.definitions().properties()) {
       for (Map.Entry<String, JsonNode> entry : kind.getValue().properties()) {
         limits.addStages(kind.getKey(), List.of(TextNode.valueOf(entry.getKey())));
@@ -83,7 +86,7 @@ public final class DefinitionLimits {
       List<JsonNode> charFilters,
       List<JsonNode> tokenizers,
       List<JsonNode> tokenFilters) {
-    DefinitionLimits limits = new DefinitionLimits(settings);
+    DefinitionLimits limits = new DefinitionLimits(settings, null);
     limits.addStages("char_filter", charFilters);
     limits.addStages("tokenizer", tokenizers);
     limits.addStages("filter", tokenFilters);
@@ -119,6 +122,21 @@ public final class DefinitionLimits {
             kind + " [" + IndexAnalyzers.getComponentName(reference) + "]",
             definition,
             settings.analysisVersion());
+    boolean isAccepted = OptionLimits.isAccepted() || (accepted != null && !reference.isObject() && definition.equals(accepted.resolveDefinition(kind, reference)));
+    if (!isAccepted) {
+      checkOptions(definition, options);
+    }
+    long pairCount = SynonymRules.countPairs(options);
+    if (pairCount > MAX_SYNONYM_PAIR_COUNT) {
+      throw options.createError(
+          ("option [synonyms] has %d pairs, and the limit is %d. A rule of n equivalent terms has"
+                  + " n * n pairs; check that each rule is an element or a line of its own")
+              .formatted(pairCount, MAX_SYNONYM_PAIR_COUNT));
+    }
+    return BASE_SIZE + pairCount + countCharacters(definition);
+  }
+
+  private static void checkOptions(JsonNode definition, ComponentOptions options) {
     for (Map.Entry<String, JsonNode> option : definition.properties()) {
       String key = option.getKey();
       if (PATTERN_OPTIONS.contains(key)) {
@@ -132,14 +150,6 @@ public final class DefinitionLimits {
     } else if (definition.path("type").asText().equals("stemmer_override")) {
       Stemmers.checkOverrideRules(options);
     }
-    long pairCount = SynonymRules.countPairs(options);
-    if (pairCount > MAX_SYNONYM_PAIR_COUNT) {
-      throw options.createError(
-          ("option [synonyms] has %d pairs, and the limit is %d. A rule of n equivalent terms has"
-                  + " n * n pairs; check that each rule is an element or a line of its own")
-              .formatted(pairCount, MAX_SYNONYM_PAIR_COUNT));
-    }
-    return BASE_SIZE + pairCount + countCharacters(definition);
   }
 
   private static long countCharacters(JsonNode value) {

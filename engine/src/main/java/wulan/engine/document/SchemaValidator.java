@@ -23,6 +23,7 @@ import wulan.state.index.IndexValidator;
 import wulan.state.mapping.FieldMapping;
 import wulan.state.mapping.FieldType;
 import wulan.state.mapping.Mapping;
+import wulan.runtime.OptionLimits;
 import wulan.state.mapping.MappingErrors;
 
 /** Refuses index metadata whose mapping, analysis or index sort cannot be compiled. Thread-safe. */
@@ -101,12 +102,21 @@ public final class SchemaValidator implements IndexValidator {
   }
 
   @Override
+  public void checkAnalysisChange(IndexMetadata previous, IndexMetadata updated) {
+    DefinitionLimits.checkSettings(
+        AnalysisSettings.parseSettings(updated.settings(), updated.analysisVersion()),
+        AnalysisSettings.parseSettings(previous.settings(), previous.analysisVersion()));
+  }
+
+  @Override
   public @Nullable Supplier<?> findPreparation(IndexMetadata index, boolean newAnalysis) {
     AnalysisSettings settings =
         AnalysisSettings.parseSettings(index.settings(), index.analysisVersion());
     if (newAnalysis && !settings.equals(checkedSettings)) {
-      DefinitionLimits.checkSettings(settings);
-      checkedSettings = settings;
+      DefinitionLimits.checkSettings(settings, null);
+      if (!OptionLimits.isAccepted()) {
+ checkedSettings = settings;
+}
     }
     if (!schemas.needsBuild(settings)) {
       return null;

@@ -32,6 +32,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import wulan.api.query.Query;
 import wulan.engine.analysis.ExpansionLimits;
+import wulan.runtime.OptionLimits;
+import java.util.Optional;
 import wulan.state.index.IndexMetadata;
 
 /** The work and the memory of every token filter are bounded, and stored texts stay indexable. */
@@ -278,6 +280,17 @@ class FilterLimitsTest {
     assertRefusal(
         () -> validator.findPreparation(index, true), "[mice =>\u00a0mouse] has a no-break space");
     assertThat(listIndexedTerms(index, "{'title':'mice'}")).containsExactly("\u00a0mouse");
+  }
+
+  @Test
+  void exemptsAnAcceptedComponentFromTheLimitsOfOptions() {
+    IndexMetadata index = createFilterIndex("keyword", "stemmer_override", "rules':'mice =>\u00a0mouse");
+    IndexMetadata plainIndex = createFilterIndex("keyword", "trim", "");
+
+    validator.checkAnalysisChange(index, createFilterIndex("standard", "stemmer_override", "rules':'mice =>\u00a0mouse"));
+    OptionLimits.parseAccepted(() -> Optional.ofNullable(validator.findPreparation(index, true)));
+    assertRefusal(() -> validator.checkAnalysisChange(plainIndex, index), "no-break space");
+    assertRefusal(() -> validator.findPreparation(index, true), "no-break space");
   }
 
   /** {@code option} is empty, or a key and a value without their outer quotes. */

@@ -10,6 +10,7 @@ import wulan.master.MasterContext;
 import wulan.runtime.Problems;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexSettings;
+import wulan.state.settings.Settings;
 import wulan.state.index.IndexValidator;
 
 /** Validates the index of a request, and keeps the building of its analyzers off the state loop. */
@@ -33,9 +34,10 @@ final class IndexValidation {
    */
   static void validateChange(
       IndexValidator validator, @Nullable IndexMetadata previous, IndexMetadata updated) {
-    boolean newAnalysis =
-        previous == null || !selectAnalysis(previous).equals(selectAnalysis(updated));
-    Supplier<?> preparation = validator.findPreparation(updated, newAnalysis);
+    if (previous != null && !selectAnalysis(previous.settings()).equals(selectAnalysis(updated.settings()))) {
+      validator.checkAnalysisChange(previous, updated);
+    }
+    Supplier<?> preparation = validator.findPreparation(updated, previous == null);
     if (preparation != null) {
       throw new DeferredRequestException(preparation);
     }
@@ -66,8 +68,8 @@ final class IndexValidation {
         });
   }
 
-  private static Map<String, ?> selectAnalysis(IndexMetadata index) {
+  static Map<String, ?> selectAnalysis(Settings settings) {
     String prefix = IndexSettings.ANALYSIS.key();
-    return index.settings().values().subMap(prefix, prefix + Character.MAX_VALUE);
+    return settings.values().subMap(prefix, prefix + Character.MAX_VALUE);
   }
 }

@@ -39,6 +39,7 @@ import wulan.state.mapping.FieldMapping;
 import wulan.state.mapping.Mapping;
 import wulan.state.settings.ClusterSettings;
 import wulan.state.settings.Setting;
+import wulan.runtime.OptionLimits;
 import wulan.state.settings.Settings;
 
 /**
@@ -107,8 +108,11 @@ public final class MetadataComponent implements MasterComponent {
     IndexCreation.checkName(state, request.name());
     IndexSettings.REGISTRY.validateDurations(request.settings());
     StateBuilder trial = new StateBuilder(state);
+    CreateIndexRequest merged = IndexTemplates.applyTemplates(state, request);
+    // Templates were validated when they were stored, by the limits of that release.
+    boolean hasOwnDefinitions = !request.mapping().isEmpty() || !IndexValidation.selectAnalysis(request.settings()).isEmpty();
     IndexCreation.addIndex(
-        trial, buildMetadata(state, IndexTemplates.applyTemplates(state, request)));
+        trial, hasOwnDefinitions ? buildMetadata(state, merged) : OptionLimits.parseAccepted(() -> buildMetadata(state, merged)));
     return trial.getChanges();
   }
 
@@ -129,7 +133,7 @@ public final class MetadataComponent implements MasterComponent {
     Settings settings =
         IndexSettings.REGISTRY.selectValidSettings(
             Settings.EMPTY.applyChanges(request.settings()), problems);
-    Mapping mapping = problems.computeValue(() -> Mapping.EMPTY.mergePatch(request.mapping()));
+    Mapping mapping = problems.computeValue(() -> Mapping.parseDefinition(request.mapping()));
     if (settings.getString(IndexSettings.CREATION_DATE.key()) == null) {
       settings =
           settings.withSetting(

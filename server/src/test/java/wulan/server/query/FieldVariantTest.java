@@ -91,12 +91,11 @@ class FieldVariantTest {
     cluster.sendExpecting(
         400, "PUT", "/later/_mapping", "{'properties':{'specs':{'type':'flat_object'}}}");
     cluster.sendExpecting(
-        200,
+        400,
         "PUT",
         "/dynamic",
         "{'mappings':{'properties':{'specs':{'type':'flat_object'}},'dynamic_templates':[{'t':{'match':'size','mapping':%s}}]}}"
             .formatted(copy));
-    cluster.sendExpecting(400, "PUT", "/dynamic/_doc/1", "{'size':'m'}");
   }
 
   @Test

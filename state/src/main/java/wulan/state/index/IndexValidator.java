@@ -24,6 +24,9 @@ public interface IndexValidator {
     return null;
   }
 
+  /** Throws a 400 if the analysis of {@code updated} exceeds a limit in a new component, or in total. */
+  default void checkAnalysisChange(IndexMetadata previous, IndexMetadata updated) {}
+
   /**
    * Returns the slow part of {@link #validateIndex}, or null if it has none. That part is not
    * repeated while its result is reachable. Both it and this method can throw a 400.

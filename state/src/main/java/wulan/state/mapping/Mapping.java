@@ -51,7 +51,12 @@ public record Mapping(long version, FieldMapping root, SortedMap<String, FieldMa
    * rule.
    */
   public Mapping mergeUpdate(JsonNode patch) {
-    return new MappingMerger(this, false, true).mergePatch(patch);
+    return new MappingMerger(this, false, true).mergeClientPatch(patch);
+  }
+
+  /** As {@link #mergePatch}, for the mapping with which a client creates an index. */
+  public static Mapping parseDefinition(JsonNode definition) {
+    return new MappingMerger(EMPTY, false, false).mergeClientPatch(definition);
   }
 
   /**

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Json;
 import wulan.runtime.Problems;
+import wulan.runtime.OptionLimits;
 import wulan.runtime.WulanException;
 
 /** Merges one patch in OpenSearch's JSON form into a mapping. Single use. */
@@ -60,7 +61,16 @@ final class MappingMerger {
     }
     Mapping merged = new Mapping(nextVersion, root, Collections.unmodifiableSortedMap(fields));
     fields.values().forEach(field -> checkReferences(merged, field));
-    fields.values().forEach(field -> checkNewCopyTargets(merged, field));
+    return merged;
+  }
+
+  /** As {@link #mergePatch}, with the rules that stored definitions and dynamic fields are exempt from. */
+  Mapping mergeClientPatch(JsonNode patch) {
+    Mapping merged = mergePatch(patch);
+    if (!OptionLimits.isAccepted()) {
+      fields.values().forEach(field -> checkNewCopyTargets(merged, field));
+      checkNewTemplateTargets(merged);
+    }
     return merged;
   }
 
@@ -352,11 +362,36 @@ final class MappingMerger {
           && !(previous != null
               && previous.getList("copy_to").contains(targetPath)
               && isKeyOfFlatObject(base, targetPath))) {
-        throw WulanException.createIllegalArgument(
-            "Invalid [copy_to] from [%s] to [%s]: the target is inside a [flat_object] field"
-                .formatted(field.path(), targetPath));
+        throw createCopyError(field.path(), targetPath);
       }
     }
+  }
+
+  /** As {@link #checkNewCopyTargets} for the dynamic templates, whose fields are not checked. */
+  private void checkNewTemplateTargets(Mapping mapping) {
+    List<String> previousPaths = listTemplateTargets(base);
+    for (String targetPath : listTemplateTargets(mapping)) {
+      if (isKeyOfFlatObject(mapping, targetPath)
+          && !(previousPaths.contains(targetPath) && isKeyOfFlatObject(base, targetPath))) {
+        throw createCopyError("dynamic_templates", targetPath);
+      }
+    }
+  }
+
+  private static List<String> listTemplateTargets(Mapping mapping) {
+    JsonNode templates = mapping.root().findParameter("dynamic_templates");
+    return templates == null
+        ? List.of()
+        : templates.findValues("copy_to").stream()
+            .flatMap(targets -> targets.isArray() ? targets.valueStream() : Stream.of(targets))
+            .map(JsonNode::asText)
+            .toList();
+  }
+
+  private static WulanException createCopyError(String source, String targetPath) {
+    return WulanException.createIllegalArgument(
+            "Invalid [copy_to] from [%s] to [%s]: the target is inside a [flat_object] field"
+                .formatted(source, targetPath));
   }
 
   private static boolean isKeyOfFlatObject(Mapping mapping, String path) {
