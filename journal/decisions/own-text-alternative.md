@@ -36,8 +36,20 @@ in three alternating runs on a busy machine:
 A second property uses the search analyzer without its synonyms as the reference. Over 1,200 chains, it found the text inside every longer document that the reference found.
 Its only extra hits came from the type `synonym`, which puts the further words of a synonym beside the text's next words, as in OpenSearch.
 
+## Phrases that start inside a synonym
+
+The comparison knows the text, but not the words around it in a document. With a synonym of several words in the *index* analyzer, a longer alternative moves the words after it,
+so `phone case` missed "cell phone case".
+
+| option | result |
+|---|---|
+| Refuse `synonym_graph` in the index analyzer of a new index | Rejected on paper. It is the usual way to index synonyms, and existing indices stay wrong. |
+| A slop, or a gap for each possible shift | Rejected on paper. `phone case` would find "phone and case". |
+| Index each shorter alternative again, aligned with the synonym's end | Rejected on paper. It changes term frequencies and so every score, and helps only new indices. |
+| **Analyze the text after the first words of each synonym that it can continue** | Chosen. The added phrase has those words, so it adds no wrong hit, and it needs no reindex. |
+
+Every phrase of 60 generated titles finds its title in six chains. Alternatives start at one position, so a phrase that only ends inside a synonym needed no change there.
+
 ## What it does not cover
 
-The comparison knows the text, but not the words around it in a document. With a synonym of several words in the *index* analyzer, the positions inside that synonym depend on
-its other alternatives, so a phrase that begins or ends in its middle can miss (`OwnTextTest.findsAPhraseThatStartsInsideAnIndexedSynonym`). Refusing such chains would refuse
-`synonym_graph` with `flatten_graph`, the usual way to index synonyms, and a slop would add wrong hits. In a chain that garbles the graph, the synonyms themselves can be missed, as in OpenSearch.
+In a chain that garbles the graph, the synonyms themselves can be missed, as in OpenSearch. The synonyms of a `multiplexer` have no table of prefixes.

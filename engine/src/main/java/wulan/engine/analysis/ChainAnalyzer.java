@@ -2,6 +2,7 @@ package wulan.engine.analysis;
 
 import java.io.Reader;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -12,6 +13,7 @@ import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.Tokenizer;
 import org.apache.lucene.analysis.miscellaneous.LimitTokenCountFilter;
+import org.jspecify.annotations.Nullable;
 
 /** Character filters, a tokenizer and token filters, applied in that order. */
 final class ChainAnalyzer extends Analyzer {
@@ -19,22 +21,30 @@ final class ChainAnalyzer extends Analyzer {
    * A character filter or a token filter.
    *
    * @param normalizing whether it also applies to normalizers and to wildcard and prefix terms
+   * @param synonymPrefixes null unless the filter is a {@code synonym_graph}
    */
-  record Stage<T>(String name, String type, UnaryOperator<T> wrapper, boolean normalizing) {}
+  record Stage<T>(
+      String name,
+      String type,
+      UnaryOperator<T> wrapper,
+      boolean normalizing,
+      @Nullable SynonymPrefixes synonymPrefixes) {
+    Stage(String name, String type, UnaryOperator<T> wrapper, boolean normalizing) {
+      this(name, type, wrapper, normalizing, null);
+    }
+  }
+
+  /** Which filters see the placeholders of removed tokens, and so keep their gaps. */
+  record Marking(boolean precedesSynonyms, boolean precedesFlattening) {}
+
+  private static final Set<String> FLATTENING_TYPES = Set.of("flatten_graph");
 
   static final Set<String> REMOVING_TYPES =
       Set.of("stop", "suggest_stop", "length", "keep", "keep_types");
 
   /** The types whose output would change if their input had placeholders for removed tokens. */
   private static final Set<String> SEQUENCE_TYPES =
-      Set.of(
-          "shingle",
-          "unique",
-          "fingerprint",
-          "limit",
-          "word_delimiter",
-          "flatten_graph",
-          "common_grams");
+      Set.of("shingle", "unique", "fingerprint", "limit", "word_delimiter", "common_grams");
 
   private final List<Stage<Reader>> charFilters;
   private final String tokenizerName;
@@ -43,7 +53,7 @@ final class ChainAnalyzer extends Analyzer {
   private final boolean replacesFinalSurrogate;
   private final boolean hasSynonyms;
   private final boolean revealsSynonyms;
-  private final Map<Boolean, Analyzer> markingAnalyzers = new ConcurrentHashMap<>();
+  private final Map<Marking, Analyzer> markingAnalyzers = new ConcurrentHashMap<>();
   private final Map<List<Stage<TokenStream>>, ChainAnalyzer> subchains = new ConcurrentHashMap<>();
 
   ChainAnalyzer(
@@ -106,6 +116,10 @@ final class ChainAnalyzer extends Analyzer {
     return findLastFilter(Set.of("shingle")) >= 0;
   }
 
+  boolean flattensGraph() {
+    return findLastFilter(FLATTENING_TYPES) >= 0;
+  }
+
   boolean hasSynonyms() {
     return hasSynonyms;
   }
@@ -120,6 +134,17 @@ final class ChainAnalyzer extends Analyzer {
   static boolean addsSynonyms(Stage<TokenStream> stage) {
     return SynonymRules.TYPES.contains(stage.type())
         || stage.type().equals(Multiplexer.SYNONYM_STAGE_TYPE);
+  }
+
+  /** Returns the texts after which {@code text} can continue a synonym of several words. */
+  Set<String> findSynonymPrefixes(String text) {
+    Set<String> prefixes = new LinkedHashSet<>();
+    for (Stage<TokenStream> stage : tokenFilters) {
+      if (stage.synonymPrefixes() instanceof SynonymPrefixes table) {
+        prefixes.addAll(table.findPrefixes(text));
+      }
+    }
+    return prefixes;
   }
 
   ChainAnalyzer removeSynonyms() {
@@ -145,21 +170,24 @@ final class ChainAnalyzer extends Analyzer {
   /**
    * Returns this analyzer with a {@link RemovedTokenMarker} around the filters that remove tokens.
    * Without the placeholders, a removed token disconnects a path of a token graph.
-   *
-   * @param marksBeforeSynonyms whether synonym filters see placeholders too
    */
-  Analyzer getMarkingAnalyzer(boolean marksBeforeSynonyms) {
-    return markingAnalyzers.computeIfAbsent(marksBeforeSynonyms, this::createMarkingAnalyzer);
+  Analyzer getMarkingAnalyzer(Marking marking) {
+    return markingAnalyzers.computeIfAbsent(marking, this::createMarkingAnalyzer);
   }
 
-  private Analyzer createMarkingAnalyzer(boolean marksBeforeSynonyms) {
+  private Analyzer createMarkingAnalyzer(Marking marking) {
     int synonymIndex = findLastFilter(SynonymRules.TYPES);
     if (synonymIndex < 0 && findLastFilter(Set.of("word_delimiter_graph")) < 0) {
       return this;
     }
     List<Stage<TokenStream>> stages = new ArrayList<>(tokenFilters);
     int start =
-        1 + Math.max(findLastFilter(SEQUENCE_TYPES), marksBeforeSynonyms ? -1 : synonymIndex);
+        1
+            + Math.max(
+                findLastFilter(SEQUENCE_TYPES), marking.precedesSynonyms() ? -1 : synonymIndex);
+    if (!marking.precedesFlattening()) {
+      start = Math.max(start, 1 + findLastFilter(FLATTENING_TYPES));
+    }
     stages
         .subList(start, stages.size())
         .replaceAll(

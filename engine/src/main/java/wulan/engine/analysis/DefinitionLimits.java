@@ -6,10 +6,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import wulan.engine.query.Regexps;
 import wulan.runtime.OptionLimits;
 import wulan.runtime.WulanException;
-import org.jspecify.annotations.Nullable;
 import wulan.runtime.regex.BoundedPattern;
 
 /**
@@ -64,7 +64,10 @@ public final class DefinitionLimits {
     this.settings = settings;
   }
 
-  /** Throws a 400 if the definitions of {@code settings} exceed a limit. The options of a component that is unchanged from {@code accepted} are exempt. */
+  /**
+   * Throws a 400 if the definitions of {@code settings} exceed a limit. The options of a component
+   * that is unchanged from {@code accepted} are exempt.
+   */
   public static void checkSettings(AnalysisSettings settings, @Nullable AnalysisSettings accepted) {
     DefinitionLimits limits = new DefinitionLimits(settings, accepted);
     for (Map.Entry<String, JsonNode> kind : settings.definitions().properties()) {
@@ -122,7 +125,11 @@ public final class DefinitionLimits {
             kind + " [" + IndexAnalyzers.getComponentName(reference) + "]",
             definition,
             settings.analysisVersion());
-    boolean isAccepted = OptionLimits.isAccepted() || (accepted != null && !reference.isObject() && definition.equals(accepted.resolveDefinition(kind, reference)));
+    boolean isAccepted =
+        OptionLimits.isAccepted()
+            || (accepted != null
+                && !reference.isObject()
+                && definition.equals(accepted.resolveDefinition(kind, reference)));
     if (!isAccepted) {
       checkOptions(definition, options);
     }

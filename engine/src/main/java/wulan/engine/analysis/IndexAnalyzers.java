@@ -402,7 +402,8 @@ public final class IndexAnalyzers {
               name,
               stageType,
               FilterGuard.guardFilter(name, stageType, filter),
-              TokenFilters.NORMALIZING_TYPES.contains(type) || type.equals("icu_transform"));
+              TokenFilters.NORMALIZING_TYPES.contains(type) || type.equals("icu_transform"),
+              type.equals("synonym_graph") ? new SynonymPrefixes(options, precedingChain) : null);
         });
   }
 

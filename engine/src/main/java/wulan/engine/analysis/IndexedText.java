@@ -2,9 +2,12 @@ package wulan.engine.analysis;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -17,6 +20,7 @@ import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.analysis.TokenGraph.Path;
 import wulan.engine.analysis.TokenGraph.Token;
+import wulan.engine.index.Cancellation;
 
 /**
  * The terms and positions that the index has for a document with exactly a query's text.
@@ -60,6 +64,8 @@ public final class IndexedText {
   /**
    * Returns null if neither synonyms nor alternatives can have changed {@code query}, the tokens of
    * {@code text} under {@code searchAnalyzer}, or if the document has too many terms for a query.
+   * Also returns null if it has no term and the query has several positions: no query can find that
+   * document, and one optional position would then suffice for a hit.
    */
   public static @Nullable IndexedText analyzeText(
       TokenGraph query,
@@ -74,7 +80,10 @@ public final class IndexedText {
       return null;
     }
     try {
-      return new IndexedText(searchAnalyzer, indexAnalyzer, field, text);
+      IndexedText document = new IndexedText(searchAnalyzer, indexAnalyzer, field, text);
+      return document.positionsByTerm.isEmpty() && query.getTermsByPosition().size() > 1
+          ? null
+          : document;
     } catch (IndexSearcher.TooManyClauses _) {
       return null;
     }
@@ -102,6 +111,40 @@ public final class IndexedText {
     return positionsByTerm.isEmpty() || containsPhrase(sections) || !expectsMatch()
         ? null
         : selectTerms(-1, Integer.MAX_VALUE);
+  }
+
+  /**
+   * Returns the phrases of the documents in which the text starts inside an indexed synonym, and
+   * which the phrase of {@code sections} misses. A longer alternative of that synonym moves the
+   * words after it. Each phrase includes the synonym's first words, so it matches no other gap.
+   */
+  public Set<NavigableMap<Integer, List<BytesRef>>> listEnclosingPhrases(
+      List<List<Path>> sections) {
+    Set<NavigableMap<Integer, List<BytesRef>>> phrases = new LinkedHashSet<>();
+    ChainAnalyzer chain = ShingleAnalyzer.findChain(indexAnalyzer);
+    if (chain == null || tokens.getTermsByPosition().size() < 2) {
+      return phrases;
+    }
+    for (String prefix : chain.findSynonymPrefixes(text)) {
+      Cancellation.getCurrent().checkNow();
+      IndexedText document = new IndexedText(searchAnalyzer, indexAnalyzer, field, prefix + text);
+      if (!document.containsPhrase(sections)
+          && !document.containsPhrase(List.of(List.of(toPath(selectTerms(-1, Integer.MAX_VALUE)))))
+          && expectsMatch()
+          && document.listReplacedOffsets(indexAnalyzer).stream()
+              .allMatch(offset -> offset > prefix.length())) {
+        phrases.add(document.selectTerms(-1, Integer.MAX_VALUE));
+        TokenGraph.checkClauseCount(phrases.size());
+      }
+    }
+    return phrases;
+  }
+
+  private static Path toPath(NavigableMap<Integer, List<BytesRef>> termsByPosition) {
+    List<@Nullable BytesRef> terms =
+        new ArrayList<>(Collections.nCopies(termsByPosition.lastKey() + 1, null));
+    termsByPosition.forEach((position, candidates) -> terms.set(position, candidates.getFirst()));
+    return new Path(terms);
   }
 
   private boolean containsAnyPath(List<Path> paths, boolean adjacent) {

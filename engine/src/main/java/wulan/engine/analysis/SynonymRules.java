@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.text.ParseException;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -37,27 +38,53 @@ final class SynonymRules {
       ComponentOptions options, ChainAnalyzer precedingChain, boolean ignoreCase) {
     // Every synonym filter of a search analyzer can be updated, so the option is only checked.
     options.getBoolean("updateable", false);
-    String rules =
-        String.join("\n", readSolrLines(options, options.getRequiredElements("synonyms")));
-    try (Analyzer ruleAnalyzer =
-        precedingChain.withTokenFilters(
-            precedingChain.getTokenFilters().stream()
-                .filter(
-                    stage ->
-                        !TYPES.contains(stage.type()) && !STACKING_TYPES.contains(stage.type()))
-                .toList())) {
+    try (Analyzer ruleAnalyzer = createRuleAnalyzer(precedingChain)) {
       SynonymRuleParser parser =
           new SynonymRuleParser(
               options.getBoolean("expand", true),
               options.getBoolean("lenient", false),
               ignoreCase,
               ruleAnalyzer);
-      parser.parse(new StringReader(rules));
+      parser.parse(openRules(options));
       return parser.build();
     } catch (IOException | ParseException exception) {
       throw options.createError(
           "Failed to build synonyms: " + exception.getMessage() + ": " + exception.getCause());
     }
+  }
+
+  /** Returns the analyzer of the rules of a filter that follows {@code precedingChain}. */
+  static ChainAnalyzer createRuleAnalyzer(ChainAnalyzer precedingChain) {
+    return precedingChain.withTokenFilters(
+        precedingChain.getTokenFilters().stream()
+            .filter(
+                stage -> !TYPES.contains(stage.type()) && !STACKING_TYPES.contains(stage.type()))
+            .toList());
+  }
+
+  /** Returns the unanalyzed synonyms of rules that {@link #parseSynonyms} has accepted. */
+  static Set<String> listSynonyms(ComponentOptions options, Analyzer ruleAnalyzer) {
+    Set<String> synonyms = new LinkedHashSet<>();
+    try {
+      new SolrSynonymParser(true, false, ruleAnalyzer) {
+        @Override
+        public CharsRef analyze(String text, CharsRefBuilder reuse) {
+          synonyms.add(text);
+          return new CharsRef(text);
+        }
+
+        @Override
+        public void add(CharsRef input, CharsRef output, boolean includeOriginal) {}
+      }.parse(openRules(options));
+    } catch (IOException | ParseException exception) {
+      throw new IllegalStateException("failed to parse accepted synonyms", exception);
+    }
+    return synonyms;
+  }
+
+  private static StringReader openRules(ComponentOptions options) {
+    return new StringReader(
+        String.join("\n", readSolrLines(options, options.getRequiredElements("synonyms"))));
   }
 
   /** Returns {@code elements} as lines of Solr's format, whatever the option {@code format} is. */

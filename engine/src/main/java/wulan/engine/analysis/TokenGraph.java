@@ -251,7 +251,12 @@ public final class TokenGraph {
     Analyzer markingAnalyzer = analyzer;
     boolean hasShingles = false;
     if (analyzer instanceof ChainAnalyzer chain) {
-      markingAnalyzer = chain.getMarkingAnalyzer(keepsGapsBeforeSynonyms);
+      markingAnalyzer =
+          chain.getMarkingAnalyzer(
+              new ChainAnalyzer.Marking(
+                  keepsGapsBeforeSynonyms,
+                  !(indexAnalyzer instanceof ChainAnalyzer indexChain
+                      && indexChain.flattensGraph())));
       hasShingles = chain.hasShingles();
     }
     TokenGraph graph = analyzeDocument(markingAnalyzer, field, text);
@@ -274,8 +279,7 @@ public final class TokenGraph {
         Token last = tokensByPosition.lastEntry().getValue().getLast();
         for (int i = 0; i < tokens.size() && entry.getKey() < tokensByPosition.lastKey(); i++) {
           Token word = tokens.get(i);
-          if (word.term() != null
-              && !word.isSynonym()
+          if (!word.isSynonym()
               && word.endPosition() == entry.getKey() + 1
               && word.startOffset() == last.startOffset()) {
             tokens.set(

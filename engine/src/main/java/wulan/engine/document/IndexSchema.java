@@ -277,14 +277,12 @@ public class IndexSchema {
   }
 
   /**
-   * Throws a 400 if a write of {@code source} as a new document would be refused. Returns the schema
-   * after that write, which has the source's dynamic fields.
+   * Throws a 400 if a write of {@code source} as a new document would be refused. Returns the
+   * schema after that write, which has the source's dynamic fields.
    */
   public IndexSchema checkNewSource(String id, byte[] source) {
     JsonNode patch = new SourceValidator(this, id, source, () -> null).validateSource();
-    return patch == null
-        ? this
-        : new IndexSchema(mapping.mergePatch(patch), settings, analyzers);
+    return patch == null ? this : new IndexSchema(mapping.mergePatch(patch), settings, analyzers);
   }
 
   /**

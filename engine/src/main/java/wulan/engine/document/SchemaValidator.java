@@ -14,6 +14,7 @@ import wulan.engine.analysis.DefinitionLimits;
 import wulan.engine.analysis.IndexAnalyzers;
 import wulan.engine.query.QueryCompiler;
 import wulan.runtime.Json;
+import wulan.runtime.OptionLimits;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.RecordTrees;
 import wulan.runtime.regex.StepBudget;
@@ -23,7 +24,6 @@ import wulan.state.index.IndexValidator;
 import wulan.state.mapping.FieldMapping;
 import wulan.state.mapping.FieldType;
 import wulan.state.mapping.Mapping;
-import wulan.runtime.OptionLimits;
 import wulan.state.mapping.MappingErrors;
 
 /** Refuses index metadata whose mapping, analysis or index sort cannot be compiled. Thread-safe. */
@@ -115,8 +115,8 @@ public final class SchemaValidator implements IndexValidator {
     if (newAnalysis && !settings.equals(checkedSettings)) {
       DefinitionLimits.checkSettings(settings, null);
       if (!OptionLimits.isAccepted()) {
- checkedSettings = settings;
-}
+        checkedSettings = settings;
+      }
     }
     if (!schemas.needsBuild(settings)) {
       return null;

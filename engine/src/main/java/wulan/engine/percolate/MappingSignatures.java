@@ -43,7 +43,10 @@ final class MappingSignatures {
 
   /** Each percolation with a dynamic field has its own schema, and definitions can be large. */
   private static final LoadingCache<AnalysisSettings, Long> ANALYSIS_HASHES =
-      Caffeine.newBuilder().executor(Runnable::run).weakKeys().build(MappingSignatures::hashDefinitions);
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .weakKeys()
+          .build(MappingSignatures::hashDefinitions);
 
   /** A copy of a schema that reports each name that is looked up to {@link #LOOKUP_LISTENER}. */
   private static final class ObservedSchema extends IndexSchema {
@@ -104,9 +107,9 @@ final class MappingSignatures {
   private static long hashDefinitions(AnalysisSettings analysis) {
     String definitions = analysis.definitions().toString();
     return Features.hashText(
-            GRAPH_FILTER_TYPES.stream().anyMatch(definitions::contains)
-                ? definitions + GRAPH_RULES_VERSION
-                : definitions);
+        GRAPH_FILTER_TYPES.stream().anyMatch(definitions::contains)
+            ? definitions + GRAPH_RULES_VERSION
+            : definitions);
   }
 
   static MappingSignatures getSignatures(IndexSchema schema) {

@@ -98,7 +98,10 @@ public final class PercolateQuery extends IdentityQuery {
         }
         // The source conflicts with the dynamic fields of an earlier one, so its own are ignored.
         IndexSchema sourceSchema = schema.checkNewSource(DOCUMENT_ID, json);
-        blocks.add(parseDocument(json, sourceSchema).stream().map(document -> removeNewFields(document, schema, sourceSchema)).toList());
+        blocks.add(
+            parseDocument(json, sourceSchema).stream()
+                .map(document -> removeNewFields(document, schema, sourceSchema))
+                .toList());
         continue;
       }
       blocks.add(parseDocument(json, mergedSchema));
@@ -130,8 +133,11 @@ public final class PercolateQuery extends IdentityQuery {
     return block;
   }
 
-  /** Returns {@code document} without the fields that {@code sourceSchema} adds to {@code schema}. */
-  private static Document removeNewFields(Document document, IndexSchema schema, IndexSchema sourceSchema) {
+  /**
+   * Returns {@code document} without the fields that {@code sourceSchema} adds to {@code schema}.
+   */
+  private static Document removeNewFields(
+      Document document, IndexSchema schema, IndexSchema sourceSchema) {
     Document mapped = new Document();
     for (IndexableField field : document) {
       if (schema.findField(field.name()) != null || sourceSchema.findField(field.name()) == null) {

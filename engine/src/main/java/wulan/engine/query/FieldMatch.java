@@ -166,16 +166,28 @@ class FieldMatch {
       phrase = Phrases.createPhraseQuery(field, termsByPosition, slop, expansionCount);
     }
     IndexedText document = findIndexedText(graph, analyzer, text);
-    NavigableMap<Integer, List<BytesRef>> alternative =
-        document == null || !field.getMapping().hasPositions()
-            ? null
-            : document.findPhraseAlternative(sections == null ? graph.listPositions() : sections);
-    if (alternative == null) {
+    if (document == null || !field.getMapping().hasPositions()) {
       return phrase;
     }
-    compilation.countLeaf();
-    return new DisjunctionMaxQuery(
-        List.of(phrase, Phrases.createPhraseQuery(field, alternative, slop, expansionCount)), 0);
+    if (sections == null) {
+      sections = graph.listPositions();
+    }
+    List<Query> phrases = new ArrayList<>(List.of(phrase));
+    NavigableMap<Integer, List<BytesRef>> alternative = document.findPhraseAlternative(sections);
+    if (alternative != null) {
+      compilation.countLeaf();
+      phrases.add(Phrases.createPhraseQuery(field, alternative, slop, expansionCount));
+    }
+    for (NavigableMap<Integer, List<BytesRef>> enclosing :
+        document.listEnclosingPhrases(sections)) {
+      compilation.countLeaf();
+      // A phrase scores by the sum of its terms' weights, and the added terms are not the text's.
+      phrases.add(
+          new BoostQuery(
+              Phrases.createPhraseQuery(field, enclosing, slop, expansionCount),
+              Math.min(1, (float) termsByPosition.size() / enclosing.size())));
+    }
+    return phrases.size() == 1 ? phrase : new DisjunctionMaxQuery(phrases, 0);
   }
 
   /** A text that exceeds a limit of analysis is an error even if the query is lenient. */

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Collectors;
 import org.apache.lucene.analysis.Analyzer;
@@ -33,7 +34,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import wulan.api.query.Query;
 import wulan.engine.analysis.ExpansionLimits;
 import wulan.runtime.OptionLimits;
-import java.util.Optional;
 import wulan.state.index.IndexMetadata;
 
 /** The work and the memory of every token filter are bounded, and stored texts stay indexable. */
@@ -284,10 +284,12 @@ class FilterLimitsTest {
 
   @Test
   void exemptsAnAcceptedComponentFromTheLimitsOfOptions() {
-    IndexMetadata index = createFilterIndex("keyword", "stemmer_override", "rules':'mice =>\u00a0mouse");
+    IndexMetadata index =
+        createFilterIndex("keyword", "stemmer_override", "rules':'mice =>\u00a0mouse");
     IndexMetadata plainIndex = createFilterIndex("keyword", "trim", "");
 
-    validator.checkAnalysisChange(index, createFilterIndex("standard", "stemmer_override", "rules':'mice =>\u00a0mouse"));
+    validator.checkAnalysisChange(
+        index, createFilterIndex("standard", "stemmer_override", "rules':'mice =>\u00a0mouse"));
     OptionLimits.parseAccepted(() -> Optional.ofNullable(validator.findPreparation(index, true)));
     assertRefusal(() -> validator.checkAnalysisChange(plainIndex, index), "no-break space");
     assertRefusal(() -> validator.findPreparation(index, true), "no-break space");

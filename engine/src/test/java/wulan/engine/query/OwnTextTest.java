@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 import wulan.engine.analysis.TokenGraph;
 import wulan.engine.cases.LocalIndices;
 import wulan.engine.cases.Scenario;
@@ -193,6 +193,13 @@ class OwnTextTest {
       lowercase                 | forked                      | phrase | big hp case                  | big hp case                  | big case
       graph flatten_graph       | lowercase                   | phrase | big lamp shade               | big lamp shade               | big shade
       lowercase                 | mapped                      | and    | big tv                       | big television               | big tv
+      stop word_delimiter_graph | graph stop word_delimiter_graph | and    | it                           | information technology       | information
+      stop unique               | graph stop unique           | and    | it                           | information technology       | technology
+      long word_delimiter       | graph long word_delimiter   | and    | hp                           | cell phone                   | phone
+      stop                      | flat stop                   | and    | it                           | information technology       | information
+      stop                      | flat stop                   | and    | it                           | information technology       | technology
+      stop                      | forked stop                 | and    | it                           | information technology       | information
+      stop                      | graph stop flatten_graph    | and    | lamp                         | source of light              | source
       porter_stem               | graph                       | and    | sofa covers                  |                              | sofa covers
       """)
   void findsOnlyTheExpectedTitle(
@@ -215,16 +222,81 @@ class OwnTextTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "The indexed positions inside a synonym depend on words outside of the query's text.",
-      withExceptions = AssertionError.class)
-  void findsAPhraseThatStartsInsideAnIndexedSynonym() throws IOException {
-    List<String> filters = List.of("wide", "flatten_graph");
-    ObjectNode definition = createDefinition(filters, filters, "text");
-    try (LocalIndices indices = createIndices("index", definition, List.of("cell phone case"))) {
-      assertThat(listIds(runSearch(indices, QUERIES.get(0).formatted("phone case")))).hasSize(1);
+  @ParameterizedTest
+  @CsvSource({
+    "wide flatten_graph, wide flatten_graph",
+    "wide flatten_graph, lowercase",
+    "wide, wide",
+    "porter_stem wide flatten_graph, porter_stem wide"
+  })
+  void findsAPhraseThatStartsInsideAnIndexedSynonym(String indexFilters, String searchFilters)
+      throws IOException {
+    ObjectNode definition =
+        createDefinition(splitWords(indexFilters), splitWords(searchFilters), "text");
+    List<String> titles =
+        List.of(
+            "cell phone case",
+            "phone case",
+            "phone and case",
+            "cell phone and case",
+            "phone set case");
+    try (LocalIndices indices = createIndices("index", definition, titles)) {
+      for (String query :
+          List.of(QUERIES.get(0).formatted("phone case"), QUERIES.get(2).formatted("phone ca"))) {
+        assertThat(listIds(runSearch(indices, query)))
+            .containsExactlyInAnyOrder("cell phone case", "phone case");
+      }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "graph flatten_graph",
+        "graph",
+        "wide flatten_graph",
+        "graph stop flatten_graph",
+        "graph porter_stem flatten_graph",
+        "flat"
+      })
+  void findsEveryPhraseOfATextWithIndexedSynonyms(String filters) throws IOException {
+    ObjectNode definition = createDefinition(splitWords(filters), splitWords(filters), "text");
+    Random random = new Random(1);
+    List<String> phrases =
+        List.of(
+            "usb c",
+            "type c",
+            "cell phone",
+            "mobile hand set",
+            "source of light",
+            "information technology",
+            "hp",
+            "lamp",
+            "red",
+            "cases");
+    List<String> titles =
+        Stream.generate(() -> String.join(" ", pickElements(random, phrases, 3)))
+            .distinct()
+            .limit(60)
+            .toList();
+    List<String> misses = new ArrayList<>();
+    try (LocalIndices indices = createIndices("index", definition, titles)) {
+      for (String title : titles) {
+        List<String> words = splitWords(title);
+        for (int start = 0; start < words.size(); start++) {
+          for (int end = start + 2; end <= words.size(); end++) {
+            String text = String.join(" ", words.subList(start, end));
+            String query =
+                "{'bool': {'must': [%s, {'term': {'id': '%s'}}]}}"
+                    .formatted(QUERIES.get(0).formatted(text), title);
+            if (listIds(runSearch(indices, query)).isEmpty()) {
+              misses.add(text + " misses " + title);
+            }
+          }
+        }
+      }
+    }
+    assertThat(misses).isEmpty();
   }
 
   @Test

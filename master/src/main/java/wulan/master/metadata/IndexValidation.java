@@ -10,8 +10,8 @@ import wulan.master.MasterContext;
 import wulan.runtime.Problems;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexSettings;
-import wulan.state.settings.Settings;
 import wulan.state.index.IndexValidator;
+import wulan.state.settings.Settings;
 
 /** Validates the index of a request, and keeps the building of its analyzers off the state loop. */
 final class IndexValidation {
@@ -34,7 +34,8 @@ final class IndexValidation {
    */
   static void validateChange(
       IndexValidator validator, @Nullable IndexMetadata previous, IndexMetadata updated) {
-    if (previous != null && !selectAnalysis(previous.settings()).equals(selectAnalysis(updated.settings()))) {
+    if (previous != null
+        && !selectAnalysis(previous.settings()).equals(selectAnalysis(updated.settings()))) {
       validator.checkAnalysisChange(previous, updated);
     }
     Supplier<?> preparation = validator.findPreparation(updated, previous == null);

@@ -15,6 +15,7 @@ import wulan.master.MasterComponent;
 import wulan.master.MasterContext;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeIdentity;
+import wulan.runtime.OptionLimits;
 import wulan.runtime.Problems;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.Feature;
@@ -39,7 +40,6 @@ import wulan.state.mapping.FieldMapping;
 import wulan.state.mapping.Mapping;
 import wulan.state.settings.ClusterSettings;
 import wulan.state.settings.Setting;
-import wulan.runtime.OptionLimits;
 import wulan.state.settings.Settings;
 
 /**
@@ -110,9 +110,14 @@ public final class MetadataComponent implements MasterComponent {
     StateBuilder trial = new StateBuilder(state);
     CreateIndexRequest merged = IndexTemplates.applyTemplates(state, request);
     // Templates were validated when they were stored, by the limits of that release.
-    boolean hasOwnDefinitions = !request.mapping().isEmpty() || !IndexValidation.selectAnalysis(request.settings()).isEmpty();
+    boolean hasOwnDefinitions =
+        !request.mapping().isEmpty()
+            || !IndexValidation.selectAnalysis(request.settings()).isEmpty();
     IndexCreation.addIndex(
-        trial, hasOwnDefinitions ? buildMetadata(state, merged) : OptionLimits.parseAccepted(() -> buildMetadata(state, merged)));
+        trial,
+        hasOwnDefinitions
+            ? buildMetadata(state, merged)
+            : OptionLimits.parseAccepted(() -> buildMetadata(state, merged)));
     return trial.getChanges();
   }
 

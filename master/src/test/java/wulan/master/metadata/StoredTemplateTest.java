@@ -23,20 +23,40 @@ class StoredTemplateTest {
   @Test
   void createsAnIndexAndADynamicFieldFromAcceptedTemplates() {
     ModelMaster master = new ModelMaster(1);
-    JsonNode mapping = parseJson("{'properties':{'specs':{'type':'flat_object'}},'dynamic_templates':[{'t':{'match':'size','mapping':%s}}]}".formatted(COPY));
-    Template template = new Template(Template.Kind.INDEX, "events", List.of("events-*"), null, List.of(), Settings.EMPTY, mapping, List.of(), Json.createObject());
-    assertThatThrownBy(() -> Mapping.parseDefinition(mapping)).hasMessageContaining("inside a [flat_object]");
-    OptionLimits.parseAccepted(() -> {
-      master.executeRequest(new MetadataRequest.PutTemplate(2, template, false));
-      return template;
-    });
+    JsonNode mapping =
+        parseJson(
+            "{'properties':{'specs':{'type':'flat_object'}},'dynamic_templates':[{'t':{'match':'size','mapping':%s}}]}"
+                .formatted(COPY));
+    Template template =
+        new Template(
+            Template.Kind.INDEX,
+            "events",
+            List.of("events-*"),
+            null,
+            List.of(),
+            Settings.EMPTY,
+            mapping,
+            List.of(),
+            Json.createObject());
+    assertThatThrownBy(() -> Mapping.parseDefinition(mapping))
+        .hasMessageContaining("inside a [flat_object]");
+    OptionLimits.parseAccepted(
+        () -> {
+          master.executeRequest(new MetadataRequest.PutTemplate(2, template, false));
+          return template;
+        });
 
     IndexUuid index = master.createIndex("events-1", Settings.EMPTY, "{}");
     JsonNode patch = parseJson("{'properties':{'size':%s}}".formatted(COPY));
 
-    assertThat(master.getState().indices().values()).singleElement().satisfies(created ->
-        assertThat(created.metadata().mapping().addDynamicFields(patch).getField("size")).isNotNull());
-    assertThatThrownBy(() -> master.executeRequest(new PutMappingRequest(List.of(index), patch))).hasMessageContaining("inside a [flat_object]");
+    assertThat(master.getState().indices().values())
+        .singleElement()
+        .satisfies(
+            created ->
+                assertThat(created.metadata().mapping().addDynamicFields(patch).getField("size"))
+                    .isNotNull());
+    assertThatThrownBy(() -> master.executeRequest(new PutMappingRequest(List.of(index), patch)))
+        .hasMessageContaining("inside a [flat_object]");
   }
 
   private static JsonNode parseJson(String text) {

@@ -24,7 +24,10 @@ public interface IndexValidator {
     return null;
   }
 
-  /** Throws a 400 if the analysis of {@code updated} exceeds a limit in a new component, or in total. */
+  /**
+   * Throws a 400 if the analysis of {@code updated} exceeds a limit in a new component, or in
+   * total.
+   */
   default void checkAnalysisChange(IndexMetadata previous, IndexMetadata updated) {}
 
   /**

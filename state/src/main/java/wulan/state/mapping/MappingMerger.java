@@ -13,8 +13,8 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Json;
-import wulan.runtime.Problems;
 import wulan.runtime.OptionLimits;
+import wulan.runtime.Problems;
 import wulan.runtime.WulanException;
 
 /** Merges one patch in OpenSearch's JSON form into a mapping. Single use. */
@@ -64,7 +64,10 @@ final class MappingMerger {
     return merged;
   }
 
-  /** As {@link #mergePatch}, with the rules that stored definitions and dynamic fields are exempt from. */
+  /**
+   * As {@link #mergePatch}, with the rules that stored definitions and dynamic fields are exempt
+   * from.
+   */
   Mapping mergeClientPatch(JsonNode patch) {
     Mapping merged = mergePatch(patch);
     if (!OptionLimits.isAccepted()) {
@@ -390,8 +393,8 @@ final class MappingMerger {
 
   private static WulanException createCopyError(String source, String targetPath) {
     return WulanException.createIllegalArgument(
-            "Invalid [copy_to] from [%s] to [%s]: the target is inside a [flat_object] field"
-                .formatted(source, targetPath));
+        "Invalid [copy_to] from [%s] to [%s]: the target is inside a [flat_object] field"
+            .formatted(source, targetPath));
   }
 
   private static boolean isKeyOfFlatObject(Mapping mapping, String path) {
