@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
@@ -187,6 +188,31 @@ class RpcTest {
     for (int responseBytes : List.of(256 << 10, 3_000_000, 1 << 20)) {
       assertThat(sendDownload(responseBytes)).isEqualTo("answered");
     }
+  }
+
+  /** A primary removes a replica that has been silent for 2.8 s. */
+  @Test
+  @ExpectedToFail(
+      value = "A small message waits for every earlier transfer of its route.",
+      withExceptions = AssertionError.class)
+  void smallMessageDoesNotWaitForLargeTransfersThroughARelay() {
+    separateCallerAndCallee(FormatVersions.getLatest());
+    simulation.getNetwork().addDelayRule((_, _, _) -> Nanos.ofMillis(5));
+    sendPings(10);
+    Lane lane = caller.getLane(Lane.Kind.DATA);
+    for (int i = 0; i < 8; i++) {
+      lane.scheduler()
+          .executeTask(
+              () ->
+                  lane.rpc()
+                      .callNode(
+                          getAddress(callee),
+                          new Download(10 << 20),
+                          TIMEOUT_NANOS,
+                          Callback.createCallback(_ -> {}, _ -> {})));
+    }
+
+    assertThat(Nanos.toMillis(sendPings(1))).isLessThan(2800);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package wulan.simulator;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.runtime.Callback;
 import wulan.runtime.Ids;
 import wulan.runtime.Json;
@@ -31,8 +33,10 @@ import wulan.state.admin.MetadataRequest;
 import wulan.state.backup.BackupRequest;
 import wulan.state.backup.BackupRun;
 import wulan.state.backup.RepositoryDefinition;
+import wulan.state.backup.SnapshotOwner;
 import wulan.state.backup.SnapshotPolicy;
 import wulan.state.backup.SnapshotSpec;
+import wulan.state.job.Job;
 import wulan.state.node.NodeInfo;
 import wulan.state.settings.Settings;
 
@@ -226,6 +230,33 @@ class SnapshotScenarioTest {
     checked.simulation.runFor(3 * MINUTE_NANOS);
     assertThat(isContested()).isFalse();
     assertThat(listSnapshots()).hasSize(1 + GRACE_COUNT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the master checks the credential, after the repository has been written.",
+      withExceptions = AssertionError.class)
+  void claimOfADeletedCredentialDeletesNoRegister() throws IOException {
+    var _ = startClone();
+    checked.simulation.runFor(3 * MINUTE_NANOS + Nanos.ofSeconds(30));
+    NodeProcess client = getClient();
+    String registerName = "retention-" + Ids.formatId(SnapshotOwner.getId(client.getState()));
+    requireNonNull(checked.cluster.getRepository().readRegister(registerName));
+
+    client.executeTask(
+        () ->
+            client
+                .services()
+                .getSnapshotService()
+                .bindCredential(new Job.CredentialId("deleted", "hash"))
+                .claimRepository(
+                    client.getState(),
+                    DEFINITION.name(),
+                    Nanos.ofSeconds(5),
+                    Callback.createCallback(_ -> {}, _ -> {})));
+    checked.simulation.runFor(Nanos.ofSeconds(1));
+
+    assertThat(checked.cluster.getRepository().readRegister(registerName)).isNotNull();
   }
 
   @Test

@@ -41,6 +41,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.runtime.Callback;
 import wulan.runtime.FailureKind;
 import wulan.runtime.Nanos;
@@ -111,11 +112,17 @@ class TransportTest {
   }
 
   private Node startNode(NodeAddress address, Lane.Kind laneKind) {
+    return startNode(
+        new NodeIdentity(new NodeId(address.port()), schedulers.size() + 2, address),
+        address,
+        laneKind);
+  }
+
+  /** Starts a node that binds {@code address}, whichever address {@code identity} has. */
+  private Node startNode(NodeIdentity identity, NodeAddress address, Lane.Kind laneKind) {
     LoopScheduler control = new LoopScheduler("control", 1, defects::add);
     LoopScheduler data = new LoopScheduler("data", 2, defects::add);
     schedulers.addAll(List.of(control, data));
-    NodeIdentity identity =
-        new NodeIdentity(new NodeId(address.port()), schedulers.size(), address);
     NodeFormat format = new Simulation(0).addMachine("node").startProcess().getFormat();
     if (formatVersion > format.getVersion()) {
       format.raiseVersion(1, formatVersion);
@@ -505,6 +512,45 @@ class TransportTest {
         .hasMessageContaining(Rpc.DISCONNECTED);
     lacksDescriptors.set(false);
     assertThat(sendEcho(first, second.address, echo).join().text()).isEqualTo("a");
+  }
+
+  /** The second transport has the first one's identity, as after a close that sent no packet. */
+  @Test
+  @ExpectedToFail(
+      value = "An accepted connection does not replace an earlier one of the same process.",
+      withExceptions = AssertionError.class)
+  void repliesOnTheNewConnectionOfAPeerWhoseEarlierOneIsHalfOpen() throws Exception {
+    Node callee = startNode(findFreeAddress());
+    NodeIdentity identity = new NodeIdentity(new NodeId(1), 1, findFreeAddress());
+    Node earlier = startNode(identity, findFreeAddress(), Lane.Kind.DATA);
+    Node later = startNode(identity, findFreeAddress(), Lane.Kind.DATA);
+    Echo echo = new Echo("a", new byte[0]);
+    sendEcho(earlier, callee.address, echo).join();
+    CompletableFuture<String> receiver = new CompletableFuture<>();
+    for (Node node : List.of(earlier, later)) {
+      runOnLoop(
+          node,
+          () ->
+              node.network.registerHandler(
+                  Notice.class, (_, _) -> receiver.complete(node == later ? "later" : "earlier")));
+    }
+    runOnLoop(
+        callee,
+        () ->
+            callee.network.registerHandler(
+                Notice.class,
+                (sender, notice) -> callee.network.sendMessage(sender.address(), notice)));
+
+    runOnLoop(later, () -> later.network.sendMessage(callee.address, new Notice()));
+
+    assertThat(receiver.get(30, TimeUnit.SECONDS)).isEqualTo("later");
+  }
+
+  @TypeId(60079)
+  record Notice() implements Message {}
+
+  private static void runOnLoop(Node node, Runnable task) {
+    CompletableFuture.runAsync(task, node.network.scheduler::executeTask).join();
   }
 
   @Test

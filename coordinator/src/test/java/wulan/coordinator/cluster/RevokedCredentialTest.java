@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.coordinator.cluster.ControlPlaneCluster.ApplyChanges;
 import wulan.coordinator.cluster.ControlPlaneCluster.Node;
 import wulan.runtime.Callback;
@@ -45,6 +47,33 @@ class RevokedCredentialTest {
 
     assertThat(statuses).containsExactly(expectedStatus);
     assertThat(sender.hasIndex("listings")).isEqualTo(expectedStatus == 200);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A master request of format version 4 names no credential.",
+      withExceptions = AssertionError.class)
+  void masterOfAnUnfinalizedClusterRefusesADeletedCredential() {
+    ControlPlaneCluster cluster = new ControlPlaneCluster(1, 1, 3, false);
+    cluster.nodes.forEach(Node::startNode);
+    cluster.masters.forEach(node -> node.master.setInitialFormatVersion(4));
+    cluster.awaitConvergence();
+    Node sender = cluster.dataNodes.getLast();
+    List<Integer> statuses = new ArrayList<>();
+
+    sender
+        .service
+        .getMasterClient()
+        .bindCredential(new Job.CredentialId("deleted", "hash"))
+        .submitRequest(
+            cluster.createAddIndex("listings"),
+            MasterClient.Completion.APPLIED_LOCALLY,
+            Nanos.ofSeconds(60),
+            Callback.createCallback(
+                _ -> statuses.add(200), failure -> statuses.add(failure.getFailure().status())));
+    cluster.runUntil(() -> !statuses.isEmpty());
+
+    assertThat(statuses).containsExactly(401);
   }
 
   private static void putCredential(Node node, String secretHash) {

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
@@ -84,6 +85,33 @@ class RestartRulesTest {
 
     assertThat(StopCheckHandler.renderCheck(state, stoppedNodes).path("safe").asBoolean())
         .isEqualTo(expectedSafe);
+  }
+
+  /** The master 1 and the witness 4 are stopping. Once 4 is replaced, one witness suffices. */
+  @Test
+  @ExpectedToFail(
+      value = "Only the stop check counts the witnesses of the masters, and SIGTERM does not.",
+      withExceptions = AssertionError.class)
+  void witnessThatTheMastersNeedWaitsForItsReplacement() {
+    StateBuilder builder = new StateBuilder(ClusterState.EMPTY);
+    List<Grantor> voters = new ArrayList<>();
+    for (int id = 1; id <= 6; id++) {
+      NodeInfo node = createNode(id, id <= 3);
+      builder.applyChange(
+          new StateChange.PutNode(id == 1 || id == 4 ? node.withShuttingDown() : node));
+      if (node.masterEligible()) {
+        voters.add(Grantor.createGrantor(node.identity()));
+      }
+    }
+    GrantorGroup group = new GrantorGroup(GrantorGroup.Kind.VOTERS, voters, 1, 0);
+    builder.applyChange(new StateChange.PutGrantors(new GrantorTable(List.of(group), 0)));
+    ClusterState state = builder.getState();
+    NodeInfo witness = state.getNode(new NodeId(5));
+    if (StopCheckHandler.renderCheck(state, List.of(witness)).path("safe").asBoolean()) {
+      throw new IllegalStateException("the stop check must refuse " + witness.name());
+    }
+
+    assertThat(RestartRules.findStopBlocker(state, witness.getId())).isNotNull();
   }
 
   @Test

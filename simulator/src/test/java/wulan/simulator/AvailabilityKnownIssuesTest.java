@@ -1,0 +1,130 @@
+package wulan.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import wulan.api.document.WriteOptions;
+import wulan.api.write.WriteResult;
+import wulan.runtime.Nanos;
+import wulan.runtime.ShardId;
+import wulan.simulator.cluster.SimulatedNode;
+import wulan.simulator.history.WriteCall;
+import wulan.state.index.IndexSettings;
+import wulan.state.shard.ShardCopy;
+
+/** Faults of one link or component that stop more than they should. */
+class AvailabilityKnownIssuesTest {
+  private LeaseFixture fixture;
+
+  @Test
+  @ExpectedToFail(
+      value = "The removal of a copy needs most lease witnesses, although all masters run.",
+      withExceptions = AssertionError.class)
+  void thirdDataNodeTakesWritesAfterTwoFailAtOnce() {
+    startCluster(3);
+    fixture.simulation.runFor(Nanos.ofSeconds(3));
+    fixture.stopNode(fixture.replica);
+    fixture.stopNode(fixture.otherNodes.getFirst());
+    fixture.simulation.runFor(Nanos.ofSeconds(20));
+
+    WriteCall write = fixture.startWrite(fixture.primary);
+    fixture.simulation.runFor(Nanos.ofSeconds(70));
+
+    assertThat(write.getResult()).isInstanceOf(WriteResult.Success.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Heartbeats and lease requests take no relay.",
+      withExceptions = AssertionError.class)
+  void brokenLinkToTheElectedMasterEvictsNoNode() {
+    startCluster(3);
+    SteadyLoad load = new SteadyLoad(fixture.checked, fixture.index, fixture.otherNodes, 20);
+
+    fixture.separateNodes(List.of(fixture.getLeader()), List.of(fixture.replica));
+    fixture.simulation.runFor(Nanos.ofSeconds(10));
+
+    assertThat(load.getEvictionCount()).as("evictions of running nodes").isZero();
+    assertThat(load.getInSyncRemovalCount()).as("removals from the in-sync set").isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The mastership moves to a master that reaches a single further node.",
+      withExceptions = AssertionError.class)
+  void oneUnreachableNodeWithoutCopiesCausesNoElection() {
+    startCluster(12);
+    long term = fixture.getState().term();
+
+    fixture.separateNodes(List.of(fixture.getLeader()), List.of(fixture.otherNodes.getLast()));
+    fixture.simulation.runFor(Nanos.ofSeconds(10));
+
+    assertThat(fixture.getState().term()).as("the master's term").isEqualTo(term);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No timeout applies to the store tasks of a primary.",
+      withExceptions = AssertionError.class)
+  void primaryWithBlockedStoreReadsFailsOver() {
+    startCluster(3);
+    long primaryTerm = fixture.getRouting().primaryTerm();
+    fixture
+        .primary
+        .getProcess()
+        .engine()
+        .findStore(new ShardId(fixture.index.uuid(), 0))
+        .startFailing(() -> fixture.primary.getMachine().prolongCurrentTask(Nanos.ofSeconds(3600)));
+
+    for (int second = 0; second < 100; second += 5) {
+      fixture.checked.documents.getDocuments(
+          fixture.otherNodes.getFirst().getProcess(), fixture.index, List.of("b"));
+      fixture.simulation.runFor(Nanos.ofSeconds(5));
+    }
+
+    assertThat(fixture.getRouting().primaryTerm()).as("primary term").isGreaterThan(primaryTerm);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The recovery lane takes no relay, and the master chooses no other target.",
+      withExceptions = AssertionError.class)
+  void rebuildEndsDespiteABrokenLinkToItsTarget() {
+    startCluster(4);
+    for (int batchIndex = 0; batchIndex < 11; batchIndex++) {
+      String prefix = batchIndex + "-";
+      fixture.checked.documents.indexDocuments(
+          fixture.primary.getProcess(),
+          fixture.index,
+          IntStream.range(0, 1000).mapToObj(number -> prefix + number).toList(),
+          WriteOptions.DEFAULT);
+      fixture.checked.waitUntilAnswered();
+    }
+    List<ShardCopy> earlierCopies = fixture.getRouting().copies();
+    fixture.checked.admin.updateIndexSetting(
+        fixture.primary.getProcess(), fixture.index.uuid(), IndexSettings.REPLICA_COUNT.key(), 2);
+    fixture.simulation.runUntil(
+        () -> fixture.getRouting().copies().size() == 3, Nanos.ofSeconds(10));
+    List<ShardCopy> addedCopies = new ArrayList<>(fixture.getRouting().copies());
+    addedCopies.removeAll(earlierCopies);
+    SimulatedNode target =
+        fixture.cluster.getNode(
+            fixture.getState().getNode(addedCopies.getFirst().nodeId()).getAddress());
+
+    fixture.separateNodes(List.of(fixture.primary), List.of(target));
+    fixture.simulation.runFor(Nanos.ofSeconds(90));
+
+    assertThat(fixture.getRouting().listActiveCopies(fixture.getState()))
+        .as("active copies")
+        .hasSize(3);
+  }
+
+  private void startCluster(int dataNodeCount) {
+    fixture = new LeaseFixture(1, dataNodeCount);
+    fixture.startCluster(dataNodeCount);
+  }
+}
