@@ -193,7 +193,8 @@ final class IndexReplacement {
 
   /**
    * An index that replaces none has had its aliases since the start. It gives up each one that a
-   * closed index was to lose, but keeps because its replacement has failed.
+   * closed index was to lose, but keeps because its replacement has failed. An alias that has
+   * changed since the start stays, because a client has requested its current form.
    */
   private static void returnAliases(StateBuilder builder, BackupRun.Restore run) {
     for (BackupRun.Replacement failed : listFailedReplacements(builder.getState(), run)) {
@@ -201,7 +202,10 @@ final class IndexReplacement {
       for (String name : closed == null ? Set.<String>of() : closed.metadata().aliases().keySet()) {
         for (IndexState holder : builder.getState().getAliasedIndices(name)) {
           BackupRun.RestoredIndex member = run.indices().get(holder.metadata().uuid());
-          if (member != null && member.replacement() == null && losesAlias(failed, name)) {
+          if (member != null
+              && member.replacement() == null
+              && losesAlias(failed, name)
+              && holder.getNameVersion(name) == holder.createdVersion()) {
             SortedMap<String, Alias> aliases = new TreeMap<>(holder.metadata().aliases());
             aliases.remove(name);
             builder.applyChange(new StateChange.PutIndex(holder.metadata().withAliases(aliases)));

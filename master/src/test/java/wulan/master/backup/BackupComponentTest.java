@@ -181,6 +181,31 @@ class BackupComponentTest {
     if (hasClosedVans) {
       master.putIndexSetting(master.createIndex("vans", 1, 0), IndexBlock.CLOSED.getKey(), true);
     }
+
+    failRestoreThatMovesAlias(failedName);
+
+    assertThat(master.getState().getAliasedIndices("live-alias"))
+        .extracting(index -> index.metadata().uuid())
+        .containsExactly(closedCars);
+  }
+
+  @Test
+  void keepsAnAliasThatIsAddedAfterAFailedReplacement() {
+    createClosedIndex();
+    failRestoreThatMovesAlias("cars");
+
+    master.executeRequest(
+        new MetadataRequest.UpdateAliases(
+            4, List.of(new AliasAction.Add(List.of("vans"), defineAlias("live-alias")))));
+    master.commitBatch(component::reconcileState);
+
+    assertThat(master.getState().backups().runs()).containsKey(RESTORE_RUN_ID);
+    assertThat(master.getState().getAliasedIndices("live-alias"))
+        .extracting(index -> index.metadata().name())
+        .containsExactlyInAnyOrder("cars", "vans");
+  }
+
+  private void failRestoreThatMovesAlias(String failedName) {
     List<IndexMetadata> indices =
         List.of(
             new IndexMetadata(
@@ -216,10 +241,6 @@ class BackupComponentTest {
                 index.name().equals(failedName)
                     ? ShardOutcome.createFailure("a blob is damaged")
                     : STORED));
-
-    assertThat(master.getState().getAliasedIndices("live-alias"))
-        .extracting(index -> index.metadata().uuid())
-        .containsExactly(closedCars);
   }
 
   @Test
