@@ -119,7 +119,7 @@ final class ExpressionCompiler {
         () -> {
           emitter.emitAs(value, Object.class);
           emitter.code.instanceOf(
-              Types.describeType(MethodType.methodType(type).wrap().returnType()));
+              Types.describeType(MethodType.methodType(Types.toRuntimeClass(type)).wrap().returnType()));
         });
   }
 
@@ -178,8 +178,9 @@ final class ExpressionCompiler {
   }
 
   private Code compileArray(Expression.NewArray array) {
-    Code type = emitter.createClassLiteral(Types.resolveType(array.elementType()));
-    return array.length() != null
+    Class<?> elementType = Types.resolveType(array.elementType());
+    Code type = emitter.createClassLiteral(elementType);
+    Code created = array.length() != null
         ? emitter.callHelper(
             TypedArray.class, "createArray", type, compileExpression(array.length()))
         : emitter.callHelper(
@@ -187,6 +188,7 @@ final class ExpressionCompiler {
             "copyElements",
             type,
             createCollection("createList", array.elements()));
+    return elementType.isPrimitive() ? Code.createStatic(Object.class, created.emitter()).withElementsOf(elementType.arrayType()) : created;
   }
 
   private Code compileAssignment(Expression.Assignment assignment) {
@@ -224,8 +226,8 @@ final class ExpressionCompiler {
                 key ->
                     assignValue(
                         assignment,
-                        emitter.callHelper(Access.class, "getElement", target, key),
-                        Object.class,
+                        members.readElement(target, key),
+                        target.elementType() == null ? Object.class : target.elementType(),
                         target.isDynamic(),
                         value ->
                             emitter.callHelper(Access.class, "setElement", target, key, value))));
@@ -269,7 +271,7 @@ final class ExpressionCompiler {
   private static Code runBefore(Code effect, Code result) {
     return new Code(
         result.type(),
-        result.isDynamic(),
+        result.isDynamic(), result.elementType(),
         () -> {
           effect.emitValue();
           result.emitValue();

@@ -44,11 +44,15 @@ final class MemberCompiler {
     Code known = findKnownValue(element);
     return known != null
         ? known
-        : emitter.callHelper(
-            Access.class,
-            "getElement",
+        : readElement(
             expressions.compileExpression(element.target()),
             expressions.compileExpression(element.key()));
+  }
+
+  /** An element has the declared type of its array of primitives, and is a {@code def} otherwise. */
+  Code readElement(Code container, Code key) {
+    Code element = emitter.callHelper(Access.class, "getElement", container, key);
+    return container.elementType() == null ? element : emitter.convertValue(element, container.elementType());
   }
 
   /**
@@ -142,6 +146,7 @@ final class MemberCompiler {
     return new Code(
         Types.eraseType(returnType),
         returnType == Object.class,
+        returnType.componentType(),
         () -> {
           emitter.code.aload(0);
           for (int i = 0; i < arguments.size(); i++) {

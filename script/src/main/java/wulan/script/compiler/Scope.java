@@ -73,7 +73,7 @@ final class Scope {
 
   Code readVariable(Variable variable) {
     return emitter.readLocal(
-        Types.eraseType(variable.type()), variable.isDynamic(), variable.slot());
+        Types.eraseType(variable.type()), variable.isDynamic(), variable.slot()).withElementsOf(variable.type());
   }
 
   void storeVariable(Variable variable, Code value) {
@@ -92,11 +92,11 @@ final class Scope {
         body.apply(
             new Code(
                 type,
-                value.isDynamic(),
+                value.isDynamic(), value.elementType(),
                 () -> emitter.code.loadLocal(TypeKind.from(type), slot[0])));
     return new Code(
         result.type(),
-        result.isDynamic(),
+        result.isDynamic(), result.elementType(),
         () ->
             runNested(
                 () -> {

@@ -85,7 +85,15 @@ final class Types {
     if (type == null) {
       throw CompileException.createUnsupported(name.offset(), "the type [" + name.name() + "]");
     }
-    return name.isArray() ? TypedArray.class : type;
+    if (!name.isArray()) {
+      return type;
+    }
+    return type.isPrimitive() ? type.arrayType() : TypedArray.class;
+  }
+
+  /** Returns the class of the values of {@code type}. Only the compiler has arrays of primitives. */
+  static Class<?> toRuntimeClass(Class<?> type) {
+    return type.isArray() && type.componentType().isPrimitive() ? TypedArray.class : type;
   }
 
   static Class<?> resolveReturnType(TypeName name) {
