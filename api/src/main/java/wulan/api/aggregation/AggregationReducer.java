@@ -56,7 +56,7 @@ public final class AggregationReducer {
   /** Selects and orders the buckets of the response, and adds a histogram's empty buckets. */
   public static List<AggregationResult> finishResults(
       List<Aggregation> aggregations, List<AggregationResult> merged, KeyFormatter formatter) {
-    return new ResultFinisher(_ -> null, formatter).finishAll(aggregations, merged);
+    return new ResultFinisher(_ -> null, formatter, () -> {}).finishAll(aggregations, merged);
   }
 
   static AggregationResult mergeResults(

@@ -25,6 +25,12 @@ final class BucketScripts {
   private static final long MAX_STEP_COUNT = 10_000_000;
 
   private final IdentityHashMap<BucketScript, ScriptRunner> runners = new IdentityHashMap<>();
+  private final Runnable cancellationCheck;
+
+  /** {@code cancellationCheck} runs regularly during a script, and throws to stop it. */
+  BucketScripts(Runnable cancellationCheck) {
+    this.cancellationCheck = cancellationCheck;
+  }
 
   /**
    * Returns the buckets that remain. A computed value replaces the child at {@code resultIndex}.
@@ -70,6 +76,7 @@ final class BucketScripts {
   }
 
   private void checkSteps() {
+    cancellationCheck.run();
     if (runners.values().stream().mapToLong(ScriptRunner::getStepCount).sum() > MAX_STEP_COUNT) {
       throw WulanException.createIllegalArgument(
           "the bucket scripts of a search exceed the limit of " + MAX_STEP_COUNT + " steps");

@@ -111,11 +111,12 @@ public final class CountingRounds {
 
   /**
    * As {@link AggregationReducer#finishResults}, for the arguments of the last {@link #planRound}.
+   * {@code cancellationCheck} throws to stop a bucket script.
    */
   public List<AggregationResult> finishResults(
-      List<Aggregation> aggregations, List<AggregationResult> merged, KeyFormatter formatter) {
+      List<Aggregation> aggregations, List<AggregationResult> merged, KeyFormatter formatter, Runnable cancellationCheck) {
     List<AggregationResult> finished =
-        new ResultFinisher(totals::get, formatter).finishAll(aggregations, merged);
+        new ResultFinisher(totals::get, formatter, cancellationCheck).finishAll(aggregations, merged);
     totals.clear();
     return finished;
   }

@@ -20,9 +20,10 @@ import wulan.runtime.WulanException;
  */
 final class Pipelines {
   private final KeyFormatter formatter;
-  private final BucketScripts scripts = new BucketScripts();
+  private final BucketScripts scripts;
 
-  Pipelines(KeyFormatter formatter) {
+  Pipelines(KeyFormatter formatter, Runnable cancellationCheck) {
+    this.scripts = new BucketScripts(cancellationCheck);
     this.formatter = formatter;
   }
 

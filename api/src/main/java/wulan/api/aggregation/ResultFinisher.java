@@ -25,8 +25,8 @@ final class ResultFinisher {
   private int singleBucketCount;
 
   ResultFinisher(
-      Function<TermBuckets, CountingRounds.@Nullable Total> totalLookup, KeyFormatter formatter) {
-    this.pipelines = new Pipelines(formatter);
+      Function<TermBuckets, CountingRounds.@Nullable Total> totalLookup, KeyFormatter formatter, Runnable cancellationCheck) {
+    this.pipelines = new Pipelines(formatter, cancellationCheck);
     this.totalLookup = totalLookup;
   }
 

@@ -84,7 +84,7 @@ class AggregationReducerTest {
 
     var terms =
         (AggregationResult.TermBuckets)
-            rounds.finishResults(aggregations, merged, KeyFormatter.RAW).getFirst();
+            rounds.finishResults(aggregations, merged, KeyFormatter.RAW, () -> {}).getFirst();
     assertThat(terms.otherDocCount()).isEqualTo(expectedOtherCount);
     assertThat(terms.countError()).isEqualTo(expectedError);
   }

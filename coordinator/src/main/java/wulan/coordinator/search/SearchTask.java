@@ -14,7 +14,7 @@ public final class SearchTask {
   private final Set<Rpc.CallHandle> calls = new LinkedHashSet<>();
   private final Set<Consumer<WulanException>> endListeners = new LinkedHashSet<>();
   private @Nullable WulanException cancellation;
-  private boolean ended;
+  private volatile boolean ended;
   private final Permit permit;
   private final SearchTrace trace;
 

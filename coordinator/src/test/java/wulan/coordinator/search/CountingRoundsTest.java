@@ -25,6 +25,11 @@ import wulan.engineapi.search.NodeSearcher.Shard;
 import wulan.runtime.Limit;
 import wulan.runtime.Nanos;
 import wulan.runtime.WulanException;
+import java.util.Map;
+import wulan.api.aggregation.AggregationResult.PipelineValue;
+import wulan.simulation.SimulatedMachine;
+import wulan.api.script.Script;
+import wulan.runtime.NodeRuntime;
 import wulan.runtime.memory.MemoryBudgets;
 
 /**
@@ -144,6 +149,27 @@ class CountingRoundsTest {
     assertThat(response.timedOut()).isTrue();
     assertThat(response.failures()).isEmpty();
     assertThat(((TermBuckets) response.aggregations().getFirst()).countError()).isNotZero();
+  }
+
+  @Test
+  void stopsABucketScriptAtTheTimeout() {
+    SearchRequest facet = createFacetRequest(0, 1);
+    Aggregation terms = facet.body().aggregations().getFirst();
+    Aggregation selector = new Aggregation("endless",
+        new AggregationType.BucketScript(new Script("int i = 0; while (i >= 0) { i = 1 } return true", null), Map.of(), true, false, null), List.of(), null);
+    cluster.aggregator = (_, _) -> new TermBuckets(ValueFormat.UNMAPPED,
+        List.of(new Bucket("cars", 1, 0, List.of(new PipelineValue(Double.NaN, List.of())))), 0, 0, List.of(), null, null);
+    // The simulated clock stands still during a script, so the timeout passes before it starts.
+    SimulatedMachine machine = cluster.getClientNode().machine;
+    machine.setPoolStalled(NodeRuntime.Pool.REQUEST, true);
+    cluster.simulation.scheduleEvent(2 * facet.timeoutNanos(), () -> machine.setPoolStalled(NodeRuntime.Pool.REQUEST, false));
+
+    SearchResponse response = cluster.getClientNode().searchShards(facet.withBody(facet.body().withAggregations(
+        List.of(new Aggregation(terms.name(), terms.type(), List.of(selector), null)))));
+
+    assertThat(response.timedOut()).isTrue();
+    assertThat(response.failures()).isEmpty();
+    assertThat(response.aggregations()).isEmpty();
   }
 
   private SearchResponse runSearch() {

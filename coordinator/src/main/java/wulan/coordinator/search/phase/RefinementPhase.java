@@ -15,6 +15,8 @@ import wulan.api.search.SearchBody;
 import wulan.coordinator.search.scatter.RoundOutcome;
 import wulan.engineapi.search.PartialResult;
 import wulan.runtime.FailureKind;
+import wulan.runtime.WulanException;
+import wulan.coordinator.search.SearchFailures;
 import wulan.runtime.memory.ResponseBudget;
 
 /**
@@ -25,7 +27,7 @@ import wulan.runtime.memory.ResponseBudget;
 final class RefinementPhase implements SearchPhase {
   private sealed interface Reduction {}
 
-  /** {@code timedOut} says whether the timeout has left {@code results} with an error bound. */
+  /** {@code timedOut} says whether the timeout has left {@code results} empty or with an error bound. */
   private record Finished(List<AggregationResult> results, boolean timedOut) implements Reduction {}
 
   private record Refined(List<Aggregation> aggregations) implements Reduction {}
@@ -36,7 +38,7 @@ final class RefinementPhase implements SearchPhase {
   /**
    * Which further rounds are possible. It is computed on the loop, for a reduction off the loop.
    */
-  private record Options(boolean mayRefine, boolean mayCount, boolean mayRestartCounting) {}
+  private record Options(boolean mayRefine, boolean mayCount, boolean mayRestartCounting, long deadlineNanos) {}
 
   private final SearchAttempt attempt;
   private final CountingRounds countingRounds = new CountingRounds();
@@ -61,7 +63,7 @@ final class RefinementPhase implements SearchPhase {
         new Options(
             mayRefine,
             mayRefine && fitsRound,
-            attempt.targets.contextId() == 0 || attempt.getFailureCount() > restartFailureCount);
+            attempt.targets.contextId() == 0 || attempt.getFailureCount() > restartFailureCount, attempt.computeRoundDeadlineNanos());
     SearchBody body = attempt.shardRequest.body();
     attempt.reduceResults(
         attempt.hasLargeResults()
@@ -118,9 +120,23 @@ final class RefinementPhase implements SearchPhase {
     } else if (fitsTimeout && refined != null) {
       return new Refined(refined);
     }
-    return new Finished(
-        countingRounds.finishResults(body.aggregations(), results, attempt.services.keyFormatter()),
+    try {
+      return new Finished(
+        countingRounds.finishResults(body.aggregations(), results, attempt.services.keyFormatter(), () -> checkDeadline(options.deadlineNanos())),
         refined != null || restartsCounting);
+    } catch (WulanException exception) {
+      if (SearchFailures.isTimeout(exception.getFailure())) {
+        return new Finished(List.of(), true);
+      }
+      throw exception;
+    }
+  }
+
+  /** Stops a bucket script at {@code deadlineNanos}, or once the search has been cancelled. */
+  private void checkDeadline(long deadlineNanos) {
+    if (attempt.task.isEnded() || attempt.getNanos() >= deadlineNanos) {
+      throw SearchFailures.createTimeout().toException();
+    }
   }
 
   private void applyReduction(Reduction reduction) {
