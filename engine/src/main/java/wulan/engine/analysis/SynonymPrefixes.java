@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.regex.StepBudget;
 import wulan.engine.analysis.TokenGraph.Token;
 
 /**
@@ -41,6 +42,13 @@ final class SynonymPrefixes {
 
   private synchronized Map<String, Set<String>> getTable() {
     if (prefixesByTerm == null) {
+      // The rules were analyzed when the filter was built, so the request is not charged for them.
+      prefixesByTerm = StepBudget.createShared(StepBudget.Origin.VALIDATED).runInSharedScope(this::buildTable);
+    }
+    return prefixesByTerm;
+  }
+
+  private Map<String, Set<String>> buildTable() {
       Map<String, Set<String>> table = new HashMap<>();
       for (String synonym : SynonymRules.listSynonyms(options, ruleAnalyzer)) {
         for (List<Token> tokens :
@@ -53,9 +61,7 @@ final class SynonymPrefixes {
           }
         }
       }
-      prefixesByTerm = table;
-    }
-    return prefixesByTerm;
+return table;
   }
 
   /** The key has no case, because the filter can have {@code ignore_case}. */
