@@ -23,6 +23,13 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import wulan.runtime.Json;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.Base64;
+import java.util.zip.CRC32C;
+import wulan.runtime.codec.BinaryWriter;
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import wulan.server.TestCluster;
 
 /**
@@ -31,6 +38,7 @@ import wulan.server.TestCluster;
  */
 class SearchFuzzTest {
   private static final String INDEX = "wulan-test-fuzz";
+  private static final int SYNTAX_INPUT_COUNT = Integer.getInteger("wulan.fuzz.count", 400);
   private static final JsonNode ODD_VALUES =
       Json.parseJson(
           """
@@ -98,6 +106,68 @@ class SearchFuzzTest {
     assertThat(bodiesByFailure).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {
+    "{'query': {'query_string': {'query': %s, 'analyze_wildcard': true}}}",
+    "{'query': {'query_string': {'query': %s, 'fields': ['title', 'city'], 'default_operator': 'and'}}}",
+    "{'query': {'simple_query_string': {'query': %s}}}",
+    "{'query': {'regexp': {'city': %s}}}"})
+  void answersSeededQuerySyntax(String template) {
+    checkSeededTexts(template,
+        "title: city: price: posted: _exists_: *: AND OR NOT TO && || + - ! ( ) ( ) [ ] { } \" \" / ~ ~2 ^ ^2 * ? \\ \\u00 : > <= | # @ & . , 1 -1 1e99 2147483648 a red now _ _ _ _");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {
+    "{'query': {'range': {'posted': {'lte': %s, 'time_zone': 'America/Sao_Paulo'}}}}",
+    "{'aggs': {'a': {'date_range': {'field': 'posted', 'ranges': [{'from': %s}]}}}}",
+    "{'sort': 'posted', 'search_after': [%s]}",
+    "{'query': {'range': {'posted': {'gte': '2020', 'format': %s}}}}",
+    "{'docvalue_fields': [{'field': 'posted', 'format': %s}]}",
+    "{'aggs': {'a': {'date_histogram': {'field': 'posted', 'fixed_interval': %s, 'min_doc_count': 1}}}}",
+    "{'aggs': {'a': {'date_histogram': {'field': 'posted', 'calendar_interval': 'year', 'offset': %s}}}}"})
+  void answersSeededDateSyntax(String template) {
+    checkSeededTexts(template,
+        "now now 2020-01-31|| 2020-02-29 T23:59:59 .999 Z +07:00 || + - + - / /d /y y M w d h m s ms 0 1 12 999999999 9223372036854775807 e yyyy MM VV zzzz xxx n pp [ ] ' epoch_millis strict_date _");
+  }
+
+  /** The checksum is computed again, so that the changed bytes reach the decoder and the search. */
+  @ParameterizedTest
+  @ValueSource(strings = {"'sort': ['price', 'city']", "'query': {'exists': {'field': 'title'}}"})
+  void answersSeededCursors(String options) {
+    String template = ("{'size': 3, 'cursor': '%s', " + options + "}").replace('\'', '"');
+    String token = server.sendRequest("POST", "/" + INDEX + "/_search", template.formatted("*")).get("next_cursor").asText();
+    Random random = new Random(Long.getLong("wulan.fuzz.seed", 1));
+    for (int i = 0; i < SYNTAX_INPUT_COUNT; i++) {
+      byte[] bytes = Base64.getUrlDecoder().decode(token);
+      random.ints(1 + random.nextInt(2), Integer.BYTES, bytes.length).forEach(index -> bytes[index] = (byte) random.nextInt(random.nextBoolean() ? 8 : 256));
+      CRC32C checksum = new CRC32C();
+      checksum.update(bytes, Integer.BYTES, bytes.length - Integer.BYTES);
+      BinaryWriter header = new BinaryWriter();
+      header.writeFixedInt((int) checksum.getValue());
+      System.arraycopy(header.toByteArray(), 0, bytes, 0, Integer.BYTES);
+      String body = template.formatted(Base64.getUrlEncoder().withoutPadding().encodeToString(bytes));
+
+      assertThat(findServerFailure("/" + INDEX, body)).as(body).isNull();
+    }
+  }
+
+  /** Sends random sequences of {@code tokens}, in which an underscore alone stands for a space. */
+  private static void checkSeededTexts(String template, String tokens) {
+    List<String> parts = Stream.of(tokens.split(" ")).map(token -> token.equals("_") ? " " : token).toList();
+    Random random = new Random(Long.getLong("wulan.fuzz.seed", 1));
+    Map<String, String> bodiesByFailure = new TreeMap<>();
+    for (int i = 0; i < SYNTAX_INPUT_COUNT; i++) {
+      String text = random.ints(1 + random.nextInt(1 + random.nextInt(10)), 0, parts.size()).mapToObj(parts::get).collect(Collectors.joining());
+      String body = template.replace('\'', '"').formatted(TextNode.valueOf(text));
+      String failure = findServerFailure("/" + INDEX, body);
+      if (failure != null) {
+        bodiesByFailure.putIfAbsent(failure.replaceAll("\\d+", "N"), body);
+      }
+    }
+    assertThat(bodiesByFailure).isEmpty();
+  }
+
   @FuzzTest(maxDuration = "2m")
   void answersMutatedSearch(FuzzedDataProvider data) {
     JsonNode body =
@@ -125,7 +195,11 @@ class SearchFuzzTest {
   }
 
   private static String findServerFailure(String body) {
-    JsonNode response = server.sendRequest("POST", "/_search", body);
+    return findServerFailure("", body);
+  }
+
+  private static String findServerFailure(String indexPath, String body) {
+    JsonNode response = server.sendRequest("POST", indexPath + "/_search", body);
     boolean failed =
         response.path("status").asInt() >= 500
             || response.at("/_shards/failures").toString().contains("internal_error");

@@ -1,0 +1,145 @@
+package wulan.server.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import wulan.runtime.Json;
+import wulan.runtime.WulanException;
+import wulan.server.TestCluster;
+
+/**
+ * Replaces each string of the manual's examples and of the recorded requests by 100 KB of text that
+ * is expensive to parse. No response is a 5xx, and the node then restarts with what it has accepted.
+ */
+class LongStringTest {
+  private static final int TEXT_LENGTH = 100_000;
+  private static final List<String> REPEATED_TEXTS =
+      List.of("a", "(", "[", "9", "a.", "a b ", "*a?", "a\u0301\u0316", "\\", "yM-", "<a>{", "\ud83d\ude00");
+
+  /** The number of {@link #REPEATED_TEXTS} that each string gets, in rotation. */
+  private static final int TEXT_COUNT = Integer.getInteger("wulan.long_string.count", 2);
+
+  private static final Pattern EXAMPLE =
+      Pattern.compile(
+          "^ {4}(?:curl (?:-X (\\w+) )?'?localhost:9200([^ ']+)'? --json '([^']+)'|(GET|POST|PUT) (/\\S+)\\n((?: {4}.+\\n)++))",
+          Pattern.MULTILINE);
+
+  private record Request(String method, String path, JsonNode body) {}
+
+  private final Set<String> replacedOptions = new HashSet<>();
+  private final List<String> failures = new ArrayList<>();
+  private int requestCount;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"guide/tutorial.md", "reference/jobs.md", "reference/result-pages.md", "reference/saved-searches.md",
+      "reference/scripts.md", "reference/suggesters.md", "reference/vectors.md"})
+  void answersTheExamplesOfTheManual(String page, @TempDir Path directory) throws IOException {
+    checkRequests(directory,
+        EXAMPLE.matcher(Files.readString(Path.of("..", "docs", page))).results()
+            .map(example -> example.group(2) == null
+                ? new Request(example.group(4), example.group(5), parseBody(example.group(6)))
+                : new Request(Objects.requireNonNullElse(example.group(1), "POST"), example.group(2), parseBody(example.group(3))))
+            .toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"aggregations", "definitions", "field-types", "percolator", "requests", "search-options", "suggesters", "term-vectors"})
+  void answersTheRecordedRequests(String name, @TempDir Path directory) throws IOException {
+    checkRequests(directory,
+        RecordedRequestsTest.readSteps(name).valueStream()
+            .map(step -> new Request(step.get("method").asText(), step.get("path").asText(), step.path("body")))
+            .toList());
+  }
+
+  private void checkRequests(Path directory, List<Request> requests) throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 1)) {
+      for (Request request : requests) {
+        JsonNode body = request.body();
+        cluster.sendRequest(request.method(), request.path(), body.isObject() ? body.toString() : body.textValue());
+        if (body.isObject()) {
+          replaceStrings(body, "", "", option -> sendVariant(cluster, request, option));
+        }
+      }
+      assertThat(failures).isEmpty();
+      assertThat(requestCount).isPositive();
+
+      cluster.stopNode(0);
+      cluster.startNode(0);
+      cluster.sendOk("GET", "/_cluster/health?wait_for_status=yellow&timeout=100s", null);
+      assertThat(cluster.sendOk("GET", "/_search?size=0", null).at("/_shards/failed").asInt()).isZero();
+    }
+  }
+
+  /** An index definition gets a name of its own, so that it is built and not only refused. */
+  private void sendVariant(TestCluster cluster, Request request, String option) {
+    requestCount++;
+    boolean createsIndex = request.method().equals("PUT") && request.path().matches("/[^_/][^/]*");
+    String path = createsIndex ? "/variant-" + requestCount : request.path();
+    TestCluster.Response response = cluster.sendRequest(request.method(), path, request.body().toString());
+    if (response.status() >= 500 || response.body().contains("\"internal_error\"")) {
+      failures.add("%s %s: %.300s".formatted(path, option, response.body()));
+    }
+    if (createsIndex && response.status() == 200) {
+      cluster.sendOk("DELETE", path, null);
+    }
+  }
+
+  /** Calls {@code sender} while one key or value of {@code node} is replaced, and then restores it. */
+  private void replaceStrings(JsonNode node, String parentKey, String key, Consumer<String> sender) {
+    if (node instanceof ObjectNode object) {
+      for (Map.Entry<String, JsonNode> entry : object.properties().stream().map(Map.Entry::copyOf).toList()) {
+        String name = entry.getKey();
+        JsonNode value = entry.getValue();
+        replaceOption("a key of " + key, sender, text -> object.set(text, object.remove(name)), text -> object.set(name, object.remove(text)));
+        if (value.isTextual()) {
+          replaceOption(key + "." + name, sender, text -> object.put(name, text), _ -> object.set(name, value));
+        }
+        replaceStrings(value, key, name, sender);
+      }
+    } else if (node instanceof ArrayNode array) {
+      if (array.path(0) instanceof TextNode first) {
+        replaceOption(parentKey + "." + key + "[]", sender, text -> array.set(0, text), _ -> array.set(0, first));
+      }
+      array.forEach(element -> replaceStrings(element, parentKey, key, sender));
+    }
+  }
+
+  private void replaceOption(String option, Consumer<String> sender, Consumer<String> replacer, Consumer<String> restorer) {
+    if (!replacedOptions.add(option)) {
+      return;
+    }
+    for (int round = 0; round < TEXT_COUNT; round++) {
+      String part = REPEATED_TEXTS.get(requestCount % REPEATED_TEXTS.size());
+      String text = part.repeat(TEXT_LENGTH / part.length());
+      replacer.accept(text);
+      sender.accept(option + " = " + part);
+      restorer.accept(text);
+    }
+  }
+
+  /** Returns the JSON of {@code text}, or the text itself if it is NDJSON. */
+  private static JsonNode parseBody(String text) {
+    try {
+      return Json.parseJson(text);
+    } catch (WulanException _) {
+      return TextNode.valueOf(text + "\n");
+    }
+  }
+}
