@@ -14,10 +14,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
 import wulan.script.compiler.ScriptContext;
-import org.junit.jupiter.params.provider.ValueSource;
 import wulan.script.library.FieldValues;
 
 /** The limits and errors of scripts. The server's recorded requests compare their results. */
@@ -263,15 +263,17 @@ class ScriptTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
-    "int[] a = new int[] {3}; return (true ? a[0] : 0.5) / 2",
-    "return (true ? (new long[] {3})[0] : 0.5) / 2",
-    "int[] f() { return new int[] {3} } return (true ? f()[0] : 0.5) / 2",
-    "double f(int[] a) { return (true ? a[0] : 0.5) / 2 } return f(new int[] {3})",
-    "def a = new int[] {3}; return (true ? ((int[]) a)[0] : 0.5) / 2",
-    "byte[] a = new byte[1]; a[0] = 2; return (a instanceof byte[] ? ++a[0] : 0.5) / 2",
-    "int[] a = new int[] {3}; def b = []; [0].forEach(i -> b.add((true ? a[i] : 0.5) / 2)); return b[0]",
-    "def a = new int[] {3}; return (true ? a[0] : 0.5) / 2 + 0.5"})
+  @ValueSource(
+      strings = {
+        "int[] a = new int[] {3}; return (true ? a[0] : 0.5) / 2",
+        "return (true ? (new long[] {3})[0] : 0.5) / 2",
+        "int[] f() { return new int[] {3} } return (true ? f()[0] : 0.5) / 2",
+        "double f(int[] a) { return (true ? a[0] : 0.5) / 2 } return f(new int[] {3})",
+        "def a = new int[] {3}; return (true ? ((int[]) a)[0] : 0.5) / 2",
+        "byte[] a = new byte[1]; a[0] = 2; return (a instanceof byte[] ? ++a[0] : 0.5) / 2",
+        "int[] a = new int[] {3}; def b = []; [0].forEach(i -> b.add((true ? a[i] : 0.5) / 2)); return b[0]",
+        "def a = new int[] {3}; return (true ? a[0] : 0.5) / 2 + 0.5"
+      })
   void promotesAnElementOfATypedArray(String source) {
     assertThat(runScript(source)).isEqualTo("1.5");
   }

@@ -3,8 +3,10 @@ package wulan.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -12,7 +14,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Searches of indices that give one field different types. */
 class SeveralIndicesTest {
@@ -25,6 +26,8 @@ class SeveralIndicesTest {
     createIndex("long", "long", "7", "3000000000");
     createIndex("double", "double", "7", "7.5", "3000000000");
     createIndex("float", "float", "7", "7.5");
+    createIndex("sparse", "long", "null", "8");
+    createIndex("huge", "double", "1e19", "null", "-1e19");
     createIndex("keyword", "keyword", "7");
     createIndex("date", "date", "null", "null");
   }
@@ -88,17 +91,28 @@ class SeveralIndicesTest {
     assertThat(response.at("/aggregations/a/hits/hits/3/_source/n").isNull()).isTrue();
   }
 
-  @Test
-  @ExpectedToFail("a missing long sorts as 2^63 - 1, before greater values of another index")
-  void sortsAMissingLongAfterEveryDouble() {
-    createIndex("sparse", "long", "null");
-    createIndex("huge", "double", "1e19");
+  @ParameterizedTest
+  @CsvSource({"asc, false", "desc, false", "asc, true", "desc, true"})
+  void sortsAMissingLongAfterEveryDouble(String order, boolean roundsSortValues) {
+    String indices = "sparse,huge,integer";
+    String sort = "'sort': [{'n': '%s'}, '_id']".formatted(order);
+    JsonNode hits = searchIndices(indices, "{" + sort + "}").at("/hits/hits");
+    List<String> values = hits.findValuesAsText("n");
 
-    assertThat(
-            searchIndices("sparse,huge", "{'sort': ['n']}")
-                .at("/hits/hits")
-                .findValuesAsText("_index"))
-        .containsExactly("huge", "sparse");
+    assertThat(order.equals("asc") ? values.subList(0, 4) : values.subList(0, 4).reversed())
+        .map(Double::valueOf)
+        .containsExactly(-1e19, 7.0, 8.0, 1e19);
+    assertThat(values.subList(4, values.size())).containsExactly("null", "null", "null");
+    for (int rank = 1; rank < hits.size(); rank++) {
+      ArrayNode position = hits.get(rank - 1).get("sort").deepCopy();
+      if (roundsSortValues && position.get(0).isNumber()) {
+        position.set(0, position.get(0).asDouble());
+      }
+      assertThat(
+              searchIndices(indices, "{%s, 'search_after': %s}".formatted(sort, position))
+                  .at("/hits/hits"))
+          .containsExactlyElementsOf(hits.valueStream().skip(rank).toList());
+    }
   }
 
   @ParameterizedTest

@@ -114,9 +114,13 @@ public final class CountingRounds {
    * {@code cancellationCheck} throws to stop a bucket script.
    */
   public List<AggregationResult> finishResults(
-      List<Aggregation> aggregations, List<AggregationResult> merged, KeyFormatter formatter, Runnable cancellationCheck) {
+      List<Aggregation> aggregations,
+      List<AggregationResult> merged,
+      KeyFormatter formatter,
+      Runnable cancellationCheck) {
     List<AggregationResult> finished =
-        new ResultFinisher(totals::get, formatter, cancellationCheck).finishAll(aggregations, merged);
+        new ResultFinisher(totals::get, formatter, cancellationCheck)
+            .finishAll(aggregations, merged);
     totals.clear();
     return finished;
   }

@@ -25,7 +25,9 @@ final class ResultFinisher {
   private int singleBucketCount;
 
   ResultFinisher(
-      Function<TermBuckets, CountingRounds.@Nullable Total> totalLookup, KeyFormatter formatter, Runnable cancellationCheck) {
+      Function<TermBuckets, CountingRounds.@Nullable Total> totalLookup,
+      KeyFormatter formatter,
+      Runnable cancellationCheck) {
     this.pipelines = new Pipelines(formatter, cancellationCheck);
     this.totalLookup = totalLookup;
   }

@@ -40,12 +40,23 @@ public final class HitComparator implements Comparator<Hit> {
           ? -order
           : order;
     }
-    return key.descending() ? compareValues(right, left) : compareValues(left, right);
+    return key.descending() ? compareValues(key, right, left) : compareValues(key, left, right);
   }
 
-  private static int compareValues(Object left, Object right) {
+  /** As {@link SortKey.Field#findMissingLong}, for any key. */
+  public static @Nullable Long findMissingLong(SortKey key) {
+    return switch (key) {
+      case SortKey.Field field -> field.findMissingLong();
+      case SortKey.Nested nested -> findMissingLong(nested.key());
+      default -> null;
+    };
+  }
+
+  private static int compareValues(SortKey key, Object left, Object right) {
     if (left instanceof Number leftNumber && right instanceof Number rightNumber) {
-      return ValueOrder.compareNumbers(leftNumber, rightNumber);
+      return left.getClass() == right.getClass()
+          ? ValueOrder.compareNumbers(leftNumber, rightNumber)
+          : ValueOrder.compareSortValues(leftNumber, rightNumber, findMissingLong(key));
     } else if (left instanceof String leftText && right instanceof String rightText) {
       return ValueOrder.compareStrings(leftText, rightText);
     }

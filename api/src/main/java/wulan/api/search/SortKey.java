@@ -48,7 +48,8 @@ public sealed interface SortKey {
    *
    * @param missing {@link #MISSING_FIRST}, {@link #MISSING_LAST}, or a value to sort by instead
    * @param unmappedType the type to assume in an index that does not map the field
-   * @param numericType {@code long} or {@code double}, to convert the values to
+   * @param numericType {@code long}, {@code double} or {@link #WIDENED_INTEGERS}, to convert the
+   *     values to
    */
   @TypeId(4)
   record Field(
@@ -59,6 +60,18 @@ public sealed interface SortKey {
       @Nullable String unmappedType,
       @Nullable String numericType)
       implements SortKey {
+    /** The {@code numericType} that converts 32-bit integers to longs, and no other type. */
+    public static final String WIDENED_INTEGERS = "widened_integers";
+
+    /** Returns the sort value of a missing long, or null if {@code missing} is a substitute. */
+    public @Nullable Long findMissingLong() {
+      boolean isLast = missing.equals(MISSING_LAST);
+      if (!isLast && !missing.equals(MISSING_FIRST)) {
+        return null;
+      }
+      return descending == isLast ? Long.MIN_VALUE : Long.MAX_VALUE;
+    }
+
     /** Returns the key with default options. */
     public static Field createKey(String field, boolean descending) {
       return new Field(

@@ -1,6 +1,7 @@
 package wulan.api.search;
 
 import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
 
 /** The ascending order of sort values and bucket keys. */
 public final class ValueOrder {
@@ -15,6 +16,21 @@ public final class ValueOrder {
     return order == 0 && (left instanceof Long || right instanceof Long)
         ? toDecimal(left).compareTo(toDecimal(right))
         : order;
+  }
+
+  /**
+   * As {@link #compareNumbers}, but {@code missingLong}, the extreme long that stands for a missing
+   * value, lies beyond every finite number.
+   */
+  public static int compareSortValues(Number left, Number right, @Nullable Long missingLong) {
+    if (missingLong != null && (left instanceof Long) != (right instanceof Long)) {
+      if (missingLong.equals(left) && Double.isFinite(right.doubleValue())) {
+        return Long.signum(missingLong);
+      } else if (missingLong.equals(right) && Double.isFinite(left.doubleValue())) {
+        return -Long.signum(missingLong);
+      }
+    }
+    return compareNumbers(left, right);
   }
 
   /**

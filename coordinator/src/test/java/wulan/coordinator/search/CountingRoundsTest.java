@@ -8,6 +8,7 @@ import static wulan.coordinator.search.SimulatedSearchCluster.createFacetRequest
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -15,22 +16,21 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import wulan.api.aggregation.Aggregation;
+import wulan.api.aggregation.AggregationResult.PipelineValue;
 import wulan.api.aggregation.AggregationResult.TermBuckets;
 import wulan.api.aggregation.AggregationType;
 import wulan.api.aggregation.Bucket;
 import wulan.api.aggregation.HashedCounts;
 import wulan.api.aggregation.ValueFormat;
+import wulan.api.script.Script;
 import wulan.api.search.SearchResponse;
 import wulan.engineapi.search.NodeSearcher.Shard;
 import wulan.runtime.Limit;
 import wulan.runtime.Nanos;
-import wulan.runtime.WulanException;
-import java.util.Map;
-import wulan.api.aggregation.AggregationResult.PipelineValue;
-import wulan.simulation.SimulatedMachine;
-import wulan.api.script.Script;
 import wulan.runtime.NodeRuntime;
+import wulan.runtime.WulanException;
 import wulan.runtime.memory.MemoryBudgets;
+import wulan.simulation.SimulatedMachine;
 
 /**
  * A {@code sum_other_doc_count} that takes several rounds is exact, or the search says otherwise.
@@ -155,17 +155,45 @@ class CountingRoundsTest {
   void stopsABucketScriptAtTheTimeout() {
     SearchRequest facet = createFacetRequest(0, 1);
     Aggregation terms = facet.body().aggregations().getFirst();
-    Aggregation selector = new Aggregation("endless",
-        new AggregationType.BucketScript(new Script("int i = 0; while (i >= 0) { i = 1 } return true", null), Map.of(), true, false, null), List.of(), null);
-    cluster.aggregator = (_, _) -> new TermBuckets(ValueFormat.UNMAPPED,
-        List.of(new Bucket("cars", 1, 0, List.of(new PipelineValue(Double.NaN, List.of())))), 0, 0, List.of(), null, null);
+    Aggregation selector =
+        new Aggregation(
+            "endless",
+            new AggregationType.BucketScript(
+                new Script("int i = 0; while (i >= 0) { i = 1 } return true", null),
+                Map.of(),
+                true,
+                false,
+                null),
+            List.of(),
+            null);
+    cluster.aggregator =
+        (_, _) ->
+            new TermBuckets(
+                ValueFormat.UNMAPPED,
+                List.of(
+                    new Bucket("cars", 1, 0, List.of(new PipelineValue(Double.NaN, List.of())))),
+                0,
+                0,
+                List.of(),
+                null,
+                null);
     // The simulated clock stands still during a script, so the timeout passes before it starts.
     SimulatedMachine machine = cluster.getClientNode().machine;
     machine.setPoolStalled(NodeRuntime.Pool.REQUEST, true);
-    cluster.simulation.scheduleEvent(2 * facet.timeoutNanos(), () -> machine.setPoolStalled(NodeRuntime.Pool.REQUEST, false));
+    cluster.simulation.scheduleEvent(
+        2 * facet.timeoutNanos(), () -> machine.setPoolStalled(NodeRuntime.Pool.REQUEST, false));
 
-    SearchResponse response = cluster.getClientNode().searchShards(facet.withBody(facet.body().withAggregations(
-        List.of(new Aggregation(terms.name(), terms.type(), List.of(selector), null)))));
+    SearchResponse response =
+        cluster
+            .getClientNode()
+            .searchShards(
+                facet.withBody(
+                    facet
+                        .body()
+                        .withAggregations(
+                            List.of(
+                                new Aggregation(
+                                    terms.name(), terms.type(), List.of(selector), null)))));
 
     assertThat(response.timedOut()).isTrue();
     assertThat(response.failures()).isEmpty();

@@ -10,8 +10,8 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
-import wulan.runtime.regex.StepBudget;
 import wulan.engine.analysis.TokenGraph.Token;
+import wulan.runtime.regex.StepBudget;
 
 /**
  * Finds the words that precede a term inside the synonyms of one filter: {@code cell} for {@code
@@ -43,25 +43,26 @@ final class SynonymPrefixes {
   private synchronized Map<String, Set<String>> getTable() {
     if (prefixesByTerm == null) {
       // The rules were analyzed when the filter was built, so the request is not charged for them.
-      prefixesByTerm = StepBudget.createShared(StepBudget.Origin.VALIDATED).runInSharedScope(this::buildTable);
+      prefixesByTerm =
+          StepBudget.createShared(StepBudget.Origin.VALIDATED).runInSharedScope(this::buildTable);
     }
     return prefixesByTerm;
   }
 
   private Map<String, Set<String>> buildTable() {
-      Map<String, Set<String>> table = new HashMap<>();
-      for (String synonym : SynonymRules.listSynonyms(options, ruleAnalyzer)) {
-        for (List<Token> tokens :
-            TokenGraph.analyzeDocument(ruleAnalyzer, "", synonym).getTokensByPosition().values()) {
-          Token token = tokens.getFirst();
-          if (token.startOffset() > 0) {
-            table
-                .computeIfAbsent(toKey(requireNonNull(token.term())), _ -> new LinkedHashSet<>(2))
-                .add(synonym.substring(0, token.startOffset()));
-          }
+    Map<String, Set<String>> table = new HashMap<>();
+    for (String synonym : SynonymRules.listSynonyms(options, ruleAnalyzer)) {
+      for (List<Token> tokens :
+          TokenGraph.analyzeDocument(ruleAnalyzer, "", synonym).getTokensByPosition().values()) {
+        Token token = tokens.getFirst();
+        if (token.startOffset() > 0) {
+          table
+              .computeIfAbsent(toKey(requireNonNull(token.term())), _ -> new LinkedHashSet<>(2))
+              .add(synonym.substring(0, token.startOffset()));
         }
       }
-return table;
+    }
+    return table;
   }
 
   /** The key has no case, because the filter can have {@code ignore_case}. */

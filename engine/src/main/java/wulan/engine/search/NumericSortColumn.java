@@ -45,6 +45,7 @@ import wulan.state.mapping.FieldType;
  *
  * @param path the Lucene field with the doc values
  * @param missingKey the key of a document without a value
+ * @param missingLong the sort value of such a document in an index of longs, or null
  * @param reducer computes the key from a document's values; null for their minimum or maximum
  * @param textParser converts a {@code search_after} string; null unless the field is a date or
  *     boolean
@@ -56,6 +57,7 @@ record NumericSortColumn(
     SortKey.Mode mode,
     NumberEncoding encoding,
     long missingKey,
+    @Nullable Long missingLong,
     @Nullable Reducer reducer,
     @Nullable ToLongFunction<String> textParser,
     @Nullable SchemaField roundedField)
@@ -123,6 +125,7 @@ record NumericSortColumn(
         0,
         null,
         null,
+        null,
         null);
   }
 
@@ -133,6 +136,7 @@ record NumericSortColumn(
         key.mode(),
         NumberEncoding.DOUBLE,
         NumberEncoding.DOUBLE.toKey(Double.POSITIVE_INFINITY),
+        null,
         new DistanceReducer(key),
         null,
         null);
@@ -148,6 +152,7 @@ record NumericSortColumn(
               source == NumberEncoding.INT && key.mode() == SortKey.Mode.SUM
                   ? NumberEncoding.LONG
                   : source;
+          case SortKey.Field.WIDENED_INTEGERS -> source.isIntegral() ? NumberEncoding.LONG : source;
           case "double" -> NumberEncoding.DOUBLE;
           default -> NumberEncoding.LONG;
         };
@@ -168,6 +173,7 @@ record NumericSortColumn(
         key.mode(),
         encoding,
         computeMissingKey(key, encoding, textParser),
+        key.findMissingLong(),
         selects && encoding == source ? null : new NumberReducer(source, encoding),
         textParser,
         selects && type.isFloatingPoint() && !encoding.isIntegral() ? field : null);
@@ -175,10 +181,8 @@ record NumericSortColumn(
 
   private static long computeMissingKey(
       SortKey.Field key, NumberEncoding encoding, @Nullable ToLongFunction<String> textParser) {
-    boolean isLast = key.missing().equals(SortKey.MISSING_LAST);
-    if (isLast || key.missing().equals(SortKey.MISSING_FIRST)) {
-      return encoding.toKey(
-          key.descending() == isLast ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY);
+    if (key.findMissingLong() instanceof Long extreme) {
+      return encoding.toKey(extreme > 0 ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY);
     }
     Number number = parseNumber(key.missing(), key.missing().matches("-?\\d+") ? null : textParser);
     // An integer field drops the fraction of a substitute, as it does that of an indexed value.
@@ -221,10 +225,19 @@ record NumericSortColumn(
         : encoding.toKey(number.doubleValue());
   }
 
+  /** A missing long of another index ranks next to the missing values of this one. */
+  private long toPositionKey(Number number) {
+    return missingLong != null && missingLong.equals(number)
+        ? missingKey
+        : toNearestKey(number, encoding);
+  }
+
   /** The substitute for a missing value is not rounded, because the key of a hit can equal it. */
   @Override
   public @Nullable Object roundPositionValue(@Nullable Object value) {
-    if (roundedField == null || encodeKey(value, 0) == missingKey) {
+    if (!encoding.isIntegral() && missingLong != null && missingLong.equals(value)) {
+      return missingLong.doubleValue();
+    } else if (roundedField == null || encodeKey(value, 0) == missingKey) {
       return value;
     }
     double rounded = NumberHandler.roundValue(roundedField, parseDouble(value));
@@ -250,7 +263,8 @@ record NumericSortColumn(
       return 0;
     }
     int order =
-        ValueOrder.compareNumbers((Number) decodeKey(toNearestKey(number, encoding), 0), number);
+        ValueOrder.compareSortValues(
+            (Number) decodeKey(toPositionKey(number), 0), number, missingLong);
     return descending ? -order : order;
   }
 
@@ -361,7 +375,7 @@ record NumericSortColumn(
   }
 
   long encodeKey(@Nullable Object value, int shardOrdinal) {
-    long key = toNearestKey(parseNumber(value, textParser), encoding);
+    long key = toPositionKey(parseNumber(value, textParser));
     return encoding == NumberEncoding.SHARD_DOC
         ? Math.max(-1, key) - ((long) shardOrdinal << SortKey.ShardDoc.SEQ_NO_BITS)
         : key;
@@ -382,6 +396,7 @@ record NumericSortColumn(
             mode,
             encoding,
             missingKey,
+            missingLong,
             new NumberReducer(encoding, encoding),
             textParser,
             roundedField);

@@ -18,6 +18,9 @@ public enum Feature {
   /** The {@code cardinality} aggregation gives a double the hash of an equal long. */
   INTEGRAL_DOUBLE_HASHES(5),
 
+  /** A sort key can widen 32-bit integers without converting the other types. */
+  WIDENED_SORT_INTEGERS(5),
+
   /** The state records the version at which each alias last changed. */
   ALIAS_VERSIONS(3),
 

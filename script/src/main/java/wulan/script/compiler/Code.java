@@ -1,4 +1,5 @@
 package wulan.script.compiler;
+
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +24,9 @@ record Code(Class<?> type, boolean isDynamic, @Nullable Class<?> elementType, Ru
     return new Code(Object.class, true, emitter);
   }
 
-  /** Returns this expression with the element type of {@code declaredType}, which can be no array. */
+  /**
+   * Returns this expression with the element type of {@code declaredType}, which can be no array.
+   */
   Code withElementsOf(Class<?> declaredType) {
     return new Code(type, isDynamic, declaredType.componentType(), emitter);
   }

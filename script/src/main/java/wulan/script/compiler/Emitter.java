@@ -130,7 +130,12 @@ final class Emitter {
       value.emitValue();
       boxValue(source);
     } else if (!target.isPrimitive()) {
-      callHelper(Conversions.class, "checkType", value, createClassLiteral(Types.toRuntimeClass(target))).emitValue();
+      callHelper(
+              Conversions.class,
+              "checkType",
+              value,
+              createClassLiteral(Types.toRuntimeClass(target)))
+          .emitValue();
     } else if (List.of(boolean.class, int.class, long.class, double.class).contains(target)) {
       String name = target.getName();
       callHelper(
@@ -146,7 +151,8 @@ final class Emitter {
 
   /** Returns {@code value} after an implicit conversion. */
   Code convertValue(Code value, Class<?> target) {
-    return new Code(Types.eraseType(target), target == Object.class, () -> emitAs(value, target)).withElementsOf(target);
+    return new Code(Types.eraseType(target), target == Object.class, () -> emitAs(value, target))
+        .withElementsOf(target);
   }
 
   /** Returns {@code value} after an explicit cast. */

@@ -119,7 +119,8 @@ final class ExpressionCompiler {
         () -> {
           emitter.emitAs(value, Object.class);
           emitter.code.instanceOf(
-              Types.describeType(MethodType.methodType(Types.toRuntimeClass(type)).wrap().returnType()));
+              Types.describeType(
+                  MethodType.methodType(Types.toRuntimeClass(type)).wrap().returnType()));
         });
   }
 
@@ -180,15 +181,18 @@ final class ExpressionCompiler {
   private Code compileArray(Expression.NewArray array) {
     Class<?> elementType = Types.resolveType(array.elementType());
     Code type = emitter.createClassLiteral(elementType);
-    Code created = array.length() != null
-        ? emitter.callHelper(
-            TypedArray.class, "createArray", type, compileExpression(array.length()))
-        : emitter.callHelper(
-            TypedArray.class,
-            "copyElements",
-            type,
-            createCollection("createList", array.elements()));
-    return elementType.isPrimitive() ? Code.createStatic(Object.class, created.emitter()).withElementsOf(elementType.arrayType()) : created;
+    Code created =
+        array.length() != null
+            ? emitter.callHelper(
+                TypedArray.class, "createArray", type, compileExpression(array.length()))
+            : emitter.callHelper(
+                TypedArray.class,
+                "copyElements",
+                type,
+                createCollection("createList", array.elements()));
+    return elementType.isPrimitive()
+        ? Code.createStatic(Object.class, created.emitter()).withElementsOf(elementType.arrayType())
+        : created;
   }
 
   private Code compileAssignment(Expression.Assignment assignment) {
@@ -271,7 +275,8 @@ final class ExpressionCompiler {
   private static Code runBefore(Code effect, Code result) {
     return new Code(
         result.type(),
-        result.isDynamic(), result.elementType(),
+        result.isDynamic(),
+        result.elementType(),
         () -> {
           effect.emitValue();
           result.emitValue();

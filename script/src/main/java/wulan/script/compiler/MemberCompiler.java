@@ -49,10 +49,14 @@ final class MemberCompiler {
             expressions.compileExpression(element.key()));
   }
 
-  /** An element has the declared type of its array of primitives, and is a {@code def} otherwise. */
+  /**
+   * An element has the declared type of its array of primitives, and is a {@code def} otherwise.
+   */
   Code readElement(Code container, Code key) {
     Code element = emitter.callHelper(Access.class, "getElement", container, key);
-    return container.elementType() == null ? element : emitter.convertValue(element, container.elementType());
+    return container.elementType() == null
+        ? element
+        : emitter.convertValue(element, container.elementType());
   }
 
   /**

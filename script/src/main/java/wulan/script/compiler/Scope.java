@@ -72,8 +72,9 @@ final class Scope {
   }
 
   Code readVariable(Variable variable) {
-    return emitter.readLocal(
-        Types.eraseType(variable.type()), variable.isDynamic(), variable.slot()).withElementsOf(variable.type());
+    return emitter
+        .readLocal(Types.eraseType(variable.type()), variable.isDynamic(), variable.slot())
+        .withElementsOf(variable.type());
   }
 
   void storeVariable(Variable variable, Code value) {
@@ -92,11 +93,13 @@ final class Scope {
         body.apply(
             new Code(
                 type,
-                value.isDynamic(), value.elementType(),
+                value.isDynamic(),
+                value.elementType(),
                 () -> emitter.code.loadLocal(TypeKind.from(type), slot[0])));
     return new Code(
         result.type(),
-        result.isDynamic(), result.elementType(),
+        result.isDynamic(),
+        result.elementType(),
         () ->
             runNested(
                 () -> {

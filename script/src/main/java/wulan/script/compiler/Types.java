@@ -91,7 +91,9 @@ final class Types {
     return type.isPrimitive() ? type.arrayType() : TypedArray.class;
   }
 
-  /** Returns the class of the values of {@code type}. Only the compiler has arrays of primitives. */
+  /**
+   * Returns the class of the values of {@code type}. Only the compiler has arrays of primitives.
+   */
   static Class<?> toRuntimeClass(Class<?> type) {
     return type.isArray() && type.componentType().isPrimitive() ? TypedArray.class : type;
   }

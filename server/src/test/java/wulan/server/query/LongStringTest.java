@@ -26,12 +26,25 @@ import wulan.server.TestCluster;
 
 /**
  * Replaces each string of the manual's examples and of the recorded requests by 100 KB of text that
- * is expensive to parse. No response is a 5xx, and the node then restarts with what it has accepted.
+ * is expensive to parse. No response is a 5xx, and the node then restarts with what it has
+ * accepted.
  */
 class LongStringTest {
   private static final int TEXT_LENGTH = 100_000;
   private static final List<String> REPEATED_TEXTS =
-      List.of("a", "(", "[", "9", "a.", "a b ", "*a?", "a\u0301\u0316", "\\", "yM-", "<a>{", "\ud83d\ude00");
+      List.of(
+          "a",
+          "(",
+          "[",
+          "9",
+          "a.",
+          "a b ",
+          "*a?",
+          "a\u0301\u0316",
+          "\\",
+          "yM-",
+          "<a>{",
+          "\ud83d\ude00");
 
   /** The number of {@link #REPEATED_TEXTS} that each string gets, in rotation. */
   private static final int TEXT_COUNT = Integer.getInteger("wulan.long_string.count", 2);
@@ -48,23 +61,55 @@ class LongStringTest {
   private int requestCount;
 
   @ParameterizedTest
-  @ValueSource(strings = {"guide/tutorial.md", "reference/jobs.md", "reference/result-pages.md", "reference/saved-searches.md",
-      "reference/scripts.md", "reference/suggesters.md", "reference/vectors.md"})
+  @ValueSource(
+      strings = {
+        "guide/tutorial.md",
+        "reference/jobs.md",
+        "reference/result-pages.md",
+        "reference/saved-searches.md",
+        "reference/scripts.md",
+        "reference/suggesters.md",
+        "reference/vectors.md"
+      })
   void answersTheExamplesOfTheManual(String page, @TempDir Path directory) throws IOException {
-    checkRequests(directory,
-        EXAMPLE.matcher(Files.readString(Path.of("..", "docs", page))).results()
-            .map(example -> example.group(2) == null
-                ? new Request(example.group(4), example.group(5), parseBody(example.group(6)))
-                : new Request(Objects.requireNonNullElse(example.group(1), "POST"), example.group(2), parseBody(example.group(3))))
+    checkRequests(
+        directory,
+        EXAMPLE
+            .matcher(Files.readString(Path.of("..", "docs", page)))
+            .results()
+            .map(
+                example ->
+                    example.group(2) == null
+                        ? new Request(
+                            example.group(4), example.group(5), parseBody(example.group(6)))
+                        : new Request(
+                            Objects.requireNonNullElse(example.group(1), "POST"),
+                            example.group(2),
+                            parseBody(example.group(3))))
             .toList());
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"aggregations", "definitions", "field-types", "percolator", "requests", "search-options", "suggesters", "term-vectors"})
+  @ValueSource(
+      strings = {
+        "aggregations",
+        "definitions",
+        "field-types",
+        "percolator",
+        "requests",
+        "search-options",
+        "suggesters",
+        "term-vectors"
+      })
   void answersTheRecordedRequests(String name, @TempDir Path directory) throws IOException {
-    checkRequests(directory,
-        RecordedRequestsTest.readSteps(name).valueStream()
-            .map(step -> new Request(step.get("method").asText(), step.get("path").asText(), step.path("body")))
+    checkRequests(
+        directory,
+        RecordedRequestsTest.readSteps(name)
+            .valueStream()
+            .map(
+                step ->
+                    new Request(
+                        step.get("method").asText(), step.get("path").asText(), step.path("body")))
             .toList());
   }
 
@@ -72,7 +117,8 @@ class LongStringTest {
     try (TestCluster cluster = new TestCluster(directory, 1)) {
       for (Request request : requests) {
         JsonNode body = request.body();
-        cluster.sendRequest(request.method(), request.path(), body.isObject() ? body.toString() : body.textValue());
+        cluster.sendRequest(
+            request.method(), request.path(), body.isObject() ? body.toString() : body.textValue());
         if (body.isObject()) {
           replaceStrings(body, "", "", option -> sendVariant(cluster, request, option));
         }
@@ -83,7 +129,8 @@ class LongStringTest {
       cluster.stopNode(0);
       cluster.startNode(0);
       cluster.sendOk("GET", "/_cluster/health?wait_for_status=yellow&timeout=100s", null);
-      assertThat(cluster.sendOk("GET", "/_search?size=0", null).at("/_shards/failed").asInt()).isZero();
+      assertThat(cluster.sendOk("GET", "/_search?size=0", null).at("/_shards/failed").asInt())
+          .isZero();
     }
   }
 
@@ -92,7 +139,8 @@ class LongStringTest {
     requestCount++;
     boolean createsIndex = request.method().equals("PUT") && request.path().matches("/[^_/][^/]*");
     String path = createsIndex ? "/variant-" + requestCount : request.path();
-    TestCluster.Response response = cluster.sendRequest(request.method(), path, request.body().toString());
+    TestCluster.Response response =
+        cluster.sendRequest(request.method(), path, request.body().toString());
     if (response.status() >= 500 || response.body().contains("\"internal_error\"")) {
       failures.add("%s %s: %.300s".formatted(path, option, response.body()));
     }
@@ -101,27 +149,47 @@ class LongStringTest {
     }
   }
 
-  /** Calls {@code sender} while one key or value of {@code node} is replaced, and then restores it. */
-  private void replaceStrings(JsonNode node, String parentKey, String key, Consumer<String> sender) {
+  /**
+   * Calls {@code sender} while one key or value of {@code node} is replaced, and then restores it.
+   */
+  private void replaceStrings(
+      JsonNode node, String parentKey, String key, Consumer<String> sender) {
     if (node instanceof ObjectNode object) {
-      for (Map.Entry<String, JsonNode> entry : object.properties().stream().map(Map.Entry::copyOf).toList()) {
+      for (Map.Entry<String, JsonNode> entry :
+          object.properties().stream().map(Map.Entry::copyOf).toList()) {
         String name = entry.getKey();
         JsonNode value = entry.getValue();
-        replaceOption("a key of " + key, sender, text -> object.set(text, object.remove(name)), text -> object.set(name, object.remove(text)));
+        replaceOption(
+            "a key of " + key,
+            sender,
+            text -> object.set(text, object.remove(name)),
+            text -> object.set(name, object.remove(text)));
         if (value.isTextual()) {
-          replaceOption(key + "." + name, sender, text -> object.put(name, text), _ -> object.set(name, value));
+          replaceOption(
+              key + "." + name,
+              sender,
+              text -> object.put(name, text),
+              _ -> object.set(name, value));
         }
         replaceStrings(value, key, name, sender);
       }
     } else if (node instanceof ArrayNode array) {
       if (array.path(0) instanceof TextNode first) {
-        replaceOption(parentKey + "." + key + "[]", sender, text -> array.set(0, text), _ -> array.set(0, first));
+        replaceOption(
+            parentKey + "." + key + "[]",
+            sender,
+            text -> array.set(0, text),
+            _ -> array.set(0, first));
       }
       array.forEach(element -> replaceStrings(element, parentKey, key, sender));
     }
   }
 
-  private void replaceOption(String option, Consumer<String> sender, Consumer<String> replacer, Consumer<String> restorer) {
+  private void replaceOption(
+      String option,
+      Consumer<String> sender,
+      Consumer<String> replacer,
+      Consumer<String> restorer) {
     if (!replacedOptions.add(option)) {
       return;
     }

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -17,19 +18,18 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import wulan.runtime.Json;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import java.util.Base64;
-import java.util.zip.CRC32C;
+import wulan.runtime.Json;
 import wulan.runtime.codec.BinaryWriter;
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
 import wulan.server.TestCluster;
 
 /**
@@ -107,27 +107,33 @@ class SearchFuzzTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
-    "{'query': {'query_string': {'query': %s, 'analyze_wildcard': true}}}",
-    "{'query': {'query_string': {'query': %s, 'fields': ['title', 'city'], 'default_operator': 'and'}}}",
-    "{'query': {'simple_query_string': {'query': %s}}}",
-    "{'query': {'regexp': {'city': %s}}}"})
+  @ValueSource(
+      strings = {
+        "{'query': {'query_string': {'query': %s, 'analyze_wildcard': true}}}",
+        "{'query': {'query_string': {'query': %s, 'fields': ['title', 'city'], 'default_operator': 'and'}}}",
+        "{'query': {'simple_query_string': {'query': %s}}}",
+        "{'query': {'regexp': {'city': %s}}}"
+      })
   void answersSeededQuerySyntax(String template) {
-    checkSeededTexts(template,
+    checkSeededTexts(
+        template,
         "title: city: price: posted: _exists_: *: AND OR NOT TO && || + - ! ( ) ( ) [ ] { } \" \" / ~ ~2 ^ ^2 * ? \\ \\u00 : > <= | # @ & . , 1 -1 1e99 2147483648 a red now _ _ _ _");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
-    "{'query': {'range': {'posted': {'lte': %s, 'time_zone': 'America/Sao_Paulo'}}}}",
-    "{'aggs': {'a': {'date_range': {'field': 'posted', 'ranges': [{'from': %s}]}}}}",
-    "{'sort': 'posted', 'search_after': [%s]}",
-    "{'query': {'range': {'posted': {'gte': '2020', 'format': %s}}}}",
-    "{'docvalue_fields': [{'field': 'posted', 'format': %s}]}",
-    "{'aggs': {'a': {'date_histogram': {'field': 'posted', 'fixed_interval': %s, 'min_doc_count': 1}}}}",
-    "{'aggs': {'a': {'date_histogram': {'field': 'posted', 'calendar_interval': 'year', 'offset': %s}}}}"})
+  @ValueSource(
+      strings = {
+        "{'query': {'range': {'posted': {'lte': %s, 'time_zone': 'America/Sao_Paulo'}}}}",
+        "{'aggs': {'a': {'date_range': {'field': 'posted', 'ranges': [{'from': %s}]}}}}",
+        "{'sort': 'posted', 'search_after': [%s]}",
+        "{'query': {'range': {'posted': {'gte': '2020', 'format': %s}}}}",
+        "{'docvalue_fields': [{'field': 'posted', 'format': %s}]}",
+        "{'aggs': {'a': {'date_histogram': {'field': 'posted', 'fixed_interval': %s, 'min_doc_count': 1}}}}",
+        "{'aggs': {'a': {'date_histogram': {'field': 'posted', 'calendar_interval': 'year', 'offset': %s}}}}"
+      })
   void answersSeededDateSyntax(String template) {
-    checkSeededTexts(template,
+    checkSeededTexts(
+        template,
         "now now 2020-01-31|| 2020-02-29 T23:59:59 .999 Z +07:00 || + - + - / /d /y y M w d h m s ms 0 1 12 999999999 9223372036854775807 e yyyy MM VV zzzz xxx n pp [ ] ' epoch_millis strict_date _");
   }
 
@@ -136,17 +142,24 @@ class SearchFuzzTest {
   @ValueSource(strings = {"'sort': ['price', 'city']", "'query': {'exists': {'field': 'title'}}"})
   void answersSeededCursors(String options) {
     String template = ("{'size': 3, 'cursor': '%s', " + options + "}").replace('\'', '"');
-    String token = server.sendRequest("POST", "/" + INDEX + "/_search", template.formatted("*")).get("next_cursor").asText();
+    String token =
+        server
+            .sendRequest("POST", "/" + INDEX + "/_search", template.formatted("*"))
+            .get("next_cursor")
+            .asText();
     Random random = new Random(Long.getLong("wulan.fuzz.seed", 1));
     for (int i = 0; i < SYNTAX_INPUT_COUNT; i++) {
       byte[] bytes = Base64.getUrlDecoder().decode(token);
-      random.ints(1 + random.nextInt(2), Integer.BYTES, bytes.length).forEach(index -> bytes[index] = (byte) random.nextInt(random.nextBoolean() ? 8 : 256));
+      random
+          .ints(1 + random.nextInt(2), Integer.BYTES, bytes.length)
+          .forEach(index -> bytes[index] = (byte) random.nextInt(random.nextBoolean() ? 8 : 256));
       CRC32C checksum = new CRC32C();
       checksum.update(bytes, Integer.BYTES, bytes.length - Integer.BYTES);
       BinaryWriter header = new BinaryWriter();
       header.writeFixedInt((int) checksum.getValue());
       System.arraycopy(header.toByteArray(), 0, bytes, 0, Integer.BYTES);
-      String body = template.formatted(Base64.getUrlEncoder().withoutPadding().encodeToString(bytes));
+      String body =
+          template.formatted(Base64.getUrlEncoder().withoutPadding().encodeToString(bytes));
 
       assertThat(findServerFailure("/" + INDEX, body)).as(body).isNull();
     }
@@ -154,11 +167,16 @@ class SearchFuzzTest {
 
   /** Sends random sequences of {@code tokens}, in which an underscore alone stands for a space. */
   private static void checkSeededTexts(String template, String tokens) {
-    List<String> parts = Stream.of(tokens.split(" ")).map(token -> token.equals("_") ? " " : token).toList();
+    List<String> parts =
+        Stream.of(tokens.split(" ")).map(token -> token.equals("_") ? " " : token).toList();
     Random random = new Random(Long.getLong("wulan.fuzz.seed", 1));
     Map<String, String> bodiesByFailure = new TreeMap<>();
     for (int i = 0; i < SYNTAX_INPUT_COUNT; i++) {
-      String text = random.ints(1 + random.nextInt(1 + random.nextInt(10)), 0, parts.size()).mapToObj(parts::get).collect(Collectors.joining());
+      String text =
+          random
+              .ints(1 + random.nextInt(1 + random.nextInt(10)), 0, parts.size())
+              .mapToObj(parts::get)
+              .collect(Collectors.joining());
       String body = template.replace('\'', '"').formatted(TextNode.valueOf(text));
       String failure = findServerFailure("/" + INDEX, body);
       if (failure != null) {

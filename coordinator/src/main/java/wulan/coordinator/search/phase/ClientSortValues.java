@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.Hit;
+import wulan.api.search.HitComparator;
 import wulan.api.search.HitContent;
 import wulan.api.search.SearchAfter;
 import wulan.api.search.SearchResponse;
@@ -94,6 +95,11 @@ public record ClientSortValues(List<SortKey> sort, boolean hasMixedTypes, int se
           && String.valueOf(values.get(i)).matches("\\d{1,16}")) {
         long value = Long.parseLong(String.valueOf(values.get(i)));
         values.set(i, shiftOrdinal(value, seqNoBits, HIT_SEQ_NO_BITS));
+      } else if (hasMixedTypes
+          && HitComparator.findMissingLong(sort.get(i)) instanceof Long missingLong
+          && values.get(i) instanceof Double value
+          && value.doubleValue() == missingLong.doubleValue()) {
+        values.set(i, missingLong); // A client whose numbers are doubles has rounded it.
       }
     }
     return request.withBody(

@@ -12,11 +12,11 @@ import wulan.api.aggregation.CountingRounds;
 import wulan.api.aggregation.ZeroCountTerms;
 import wulan.api.search.Hits;
 import wulan.api.search.SearchBody;
+import wulan.coordinator.search.SearchFailures;
 import wulan.coordinator.search.scatter.RoundOutcome;
 import wulan.engineapi.search.PartialResult;
 import wulan.runtime.FailureKind;
 import wulan.runtime.WulanException;
-import wulan.coordinator.search.SearchFailures;
 import wulan.runtime.memory.ResponseBudget;
 
 /**
@@ -27,7 +27,10 @@ import wulan.runtime.memory.ResponseBudget;
 final class RefinementPhase implements SearchPhase {
   private sealed interface Reduction {}
 
-  /** {@code timedOut} says whether the timeout has left {@code results} empty or with an error bound. */
+  /**
+   * {@code timedOut} says whether the timeout has left {@code results} empty or with an error
+   * bound.
+   */
   private record Finished(List<AggregationResult> results, boolean timedOut) implements Reduction {}
 
   private record Refined(List<Aggregation> aggregations) implements Reduction {}
@@ -38,7 +41,8 @@ final class RefinementPhase implements SearchPhase {
   /**
    * Which further rounds are possible. It is computed on the loop, for a reduction off the loop.
    */
-  private record Options(boolean mayRefine, boolean mayCount, boolean mayRestartCounting, long deadlineNanos) {}
+  private record Options(
+      boolean mayRefine, boolean mayCount, boolean mayRestartCounting, long deadlineNanos) {}
 
   private final SearchAttempt attempt;
   private final CountingRounds countingRounds = new CountingRounds();
@@ -63,7 +67,8 @@ final class RefinementPhase implements SearchPhase {
         new Options(
             mayRefine,
             mayRefine && fitsRound,
-            attempt.targets.contextId() == 0 || attempt.getFailureCount() > restartFailureCount, attempt.computeRoundDeadlineNanos());
+            attempt.targets.contextId() == 0 || attempt.getFailureCount() > restartFailureCount,
+            attempt.computeRoundDeadlineNanos());
     SearchBody body = attempt.shardRequest.body();
     attempt.reduceResults(
         attempt.hasLargeResults()
@@ -122,8 +127,12 @@ final class RefinementPhase implements SearchPhase {
     }
     try {
       return new Finished(
-        countingRounds.finishResults(body.aggregations(), results, attempt.services.keyFormatter(), () -> checkDeadline(options.deadlineNanos())),
-        refined != null || restartsCounting);
+          countingRounds.finishResults(
+              body.aggregations(),
+              results,
+              attempt.services.keyFormatter(),
+              () -> checkDeadline(options.deadlineNanos())),
+          refined != null || restartsCounting);
     } catch (WulanException exception) {
       if (SearchFailures.isTimeout(exception.getFailure())) {
         return new Finished(List.of(), true);

@@ -95,9 +95,11 @@ public final class SearchExecution {
     if (caller != null && caller.profiled()) {
       task.getTrace().enableProfile();
     }
+    int formatVersion = services.lane().network().getFormatVersion();
     ShardSearchRequest shardRequest =
-        new ShardSearchRequest(SortWidening.widenKeys(request.body(), targets), nowMillis, null)
-            .withFormatVersion(services.lane().network().getFormatVersion());
+        new ShardSearchRequest(
+                SortWidening.widenKeys(request.body(), targets, formatVersion), nowMillis, null)
+            .withFormatVersion(formatVersion);
     new SearchExecution(services, pinner, task, targets, request, shardRequest, false, callback)
         .startAttempt();
   }
@@ -114,7 +116,9 @@ public final class SearchExecution {
             parent.task,
             parent.targets.withShards(parent.getRemainingShards()),
             new SearchRequest(parent.request.scope(), body, timeoutNanos, false, false),
-            parent.shardRequest.withBody(SortWidening.widenKeys(body, parent.targets)),
+            parent.shardRequest.withBody(
+                SortWidening.widenKeys(
+                    body, parent.targets, parent.services.lane().network().getFormatVersion())),
             true,
             callback)
         .startAttempt();

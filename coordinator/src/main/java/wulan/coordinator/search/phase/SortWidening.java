@@ -8,6 +8,7 @@ import wulan.api.search.HitsRequest;
 import wulan.api.search.SearchBody;
 import wulan.api.search.SortKey;
 import wulan.coordinator.search.routing.SearchTargets;
+import wulan.runtime.codec.Feature;
 import wulan.state.mapping.FieldMapping;
 import wulan.state.mapping.FieldType;
 import wulan.state.mapping.Mapping;
@@ -20,40 +21,41 @@ import wulan.state.mapping.Mapping;
 final class SortWidening {
   private SortWidening() {}
 
-  static SearchBody widenKeys(SearchBody body, SearchTargets targets) {
+  static SearchBody widenKeys(SearchBody body, SearchTargets targets, int formatVersion) {
     return targets.indices().size() < 2
         ? body
-        : body.withHits(widenKeys(body.hits(), targets))
-            .withAggregations(widenKeys(body.aggregations(), targets));
+        : body.withHits(widenKeys(body.hits(), targets, formatVersion))
+            .withAggregations(widenKeys(body.aggregations(), targets, formatVersion));
   }
 
   private static List<Aggregation> widenKeys(
-      List<Aggregation> aggregations, SearchTargets targets) {
+      List<Aggregation> aggregations, SearchTargets targets, int formatVersion) {
     return aggregations.stream()
         .map(
             aggregation ->
                 new Aggregation(
                     aggregation.name(),
                     aggregation.type() instanceof AggregationType.TopHits(HitsRequest hits)
-                        ? new AggregationType.TopHits(widenKeys(hits, targets))
+                        ? new AggregationType.TopHits(widenKeys(hits, targets, formatVersion))
                         : aggregation.type(),
-                    widenKeys(aggregation.children(), targets),
+                    widenKeys(aggregation.children(), targets, formatVersion),
                     aggregation.meta()))
         .toList();
   }
 
-  private static HitsRequest widenKeys(HitsRequest hits, SearchTargets targets) {
+  private static HitsRequest widenKeys(HitsRequest hits, SearchTargets targets, int formatVersion) {
     return new HitsRequest(
         hits.from(),
         hits.size(),
-        hits.sort().stream().map(key -> widenKey(key, targets)).toList(),
+        hits.sort().stream().map(key -> widenKey(key, targets, formatVersion)).toList(),
         hits.trackScores(),
         hits.fetch());
   }
 
-  private static SortKey widenKey(SortKey key, SearchTargets targets) {
+  private static SortKey widenKey(SortKey key, SearchTargets targets, int formatVersion) {
     if (key instanceof SortKey.Nested nested) {
-      return new SortKey.Nested(widenKey(nested.key(), targets), nested.path(), nested.filter());
+      return new SortKey.Nested(
+          widenKey(nested.key(), targets, formatVersion), nested.path(), nested.filter());
     }
     if (!(key instanceof SortKey.Field field) || field.numericType() != null) {
       return key;
@@ -72,7 +74,10 @@ final class SortWidening {
       hasIntegers |= !isLong && !type.isFloatingPoint();
     }
     // Neither type holds all longs and all floats.
-    return !hasIntegers || hasLongs == hasFloats
+    String numericType = !hasFloats ? "long" : hasLongs ? SortKey.Field.WIDENED_INTEGERS : "double";
+    return !hasIntegers
+            || !(hasLongs || hasFloats)
+            || (hasLongs && hasFloats && !Feature.WIDENED_SORT_INTEGERS.isEnabled(formatVersion))
         ? key
         : new SortKey.Field(
             field.field(),
@@ -80,7 +85,7 @@ final class SortWidening {
             field.mode(),
             field.missing(),
             field.unmappedType(),
-            hasFloats ? "double" : "long");
+            numericType);
   }
 
   private static @Nullable FieldType findType(Mapping mapping, SortKey.Field key) {
