@@ -1,5 +1,6 @@
 package wulan.server;
 
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -271,6 +273,65 @@ class LiveReindexTest {
 
     assertThat(cluster.sendExpecting(400, "POST", "/_reindex", body).toString())
         .contains("[source._source] omits");
+  }
+
+  /** Without {@code destinationFields}, both indices have the same mapping. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      value = {
+        "400;copy-omitted;{'term':{'tag':'a'}};'title':{'type':'keyword','copy_to':'tag'},'tag':KEYWORD;;;'title'",
+        "400;alias-omitted;{'term':{'tag':'a'}};'title':KEYWORD,'tag':{'type':'alias','path':'title'};;;'title'",
+        "400;key-omitted;{'term':{'tag.color':'a'}};'tag':{'type':'flat_object'};;;'tag.color'",
+        "400;unmapped-omitted;{'term':{'tag':'a'}};'title':KEYWORD;;;'tag'",
+        "400;new-copy;{'term':{'tag':'a'}};'title':KEYWORD;'title':{'type':'keyword','copy_to':'tag'},'tag':KEYWORD;;",
+        "400;new-alias;{'term':{'tag':'a'}};'title':KEYWORD;'title':KEYWORD,'tag':{'type':'alias','path':'title'};;",
+        "400;new-constant;{'term':{'tag':'a'}};'title':KEYWORD;'tag':{'type':'constant_keyword','value':'a'};;",
+        "400;new-null;{'term':{'tag':'a'}};'title':KEYWORD;'tag':{'type':'keyword','null_value':'a'};;",
+        "400;not-indexed;{'exists':{'field':'tag'}};'tag':KEYWORD;'tag':{'type':'keyword','index':false,'doc_values':false};;",
+        "400;malformed;{'range':{'size':{'gte':100}}};'size':{'type':'long'};'size':{'type':'byte','ignore_malformed':true};;",
+        "400;late-subfield;{'term':{'tag.raw':'a'}};'tag':KEYWORD;'tag':{'type':'keyword','fields':{'raw':KEYWORD}};'tag':{'type':'keyword','fields':{'raw':KEYWORD}};",
+        "400;revised;{'term':{'tag':'a'}};'tag':{'type':'keyword','ignore_above':2};'tag':{'type':'keyword','ignore_above':9};'tag':{'type':'keyword','ignore_above':9};",
+        "400;index-name;{'term':{'_index':'a'}};'tag':KEYWORD;;;",
+        "400;fuzzy;{'fuzzy':{'tag':'a'}};'tag':KEYWORD;;;",
+        "200;wider;{'range':{'size':{'gte':100}}};'size':{'type':'short'};'size':{'type':'long','store':true};;",
+        "200;equal-copy;{'term':{'tag':'a'}};'title':{'type':'text','copy_to':'tag'},'tag':KEYWORD;;;'body'",
+        "200;other-parent;{'exists':{'field':'tag.raw'}};'tag':{'type':'text','fields':{'raw':KEYWORD}};'tag':{'type':'text','analyzer':'english','fields':{'raw':KEYWORD}};;'body'",
+        "200;late-field;{'match':{'tag':'a'}};'title':KEYWORD;'tag':{'type':'text'};'tag':{'type':'text'};"
+      })
+  void swapsOnlyIfAFilterSelectsTheSameDocuments(
+      int expectedStatus,
+      String name,
+      String filter,
+      String sourceFields,
+      String destinationFields,
+      String updatedFields,
+      String excludes) {
+    UnaryOperator<String> formatMapping =
+        fields -> "{'properties':{" + fields.replace("KEYWORD", "{'type':'keyword'}") + "}}";
+    cluster.sendExpecting(
+        200,
+        "PUT",
+        "/" + name + "-1",
+        "{'mappings':%1$s,'aliases':{'%2$s':{},'%2$s-view':{'filter':%3$s}}}"
+            .formatted(formatMapping.apply(sourceFields), name, filter));
+    cluster.sendExpecting(
+        200,
+        "PUT",
+        "/" + name + "-2",
+        "{'mappings':%s}"
+            .formatted(formatMapping.apply(requireNonNullElse(destinationFields, sourceFields))));
+    if (updatedFields != null) {
+      cluster.sendExpecting(
+          200, "PUT", "/" + name + "-1/_mapping", formatMapping.apply(updatedFields));
+    }
+    String body =
+        "{'source':{'index':'%1$s','_source':{'excludes':[%2$s]}},'dest':{'index':'%1$s-2'},'swap_alias':'%1$s'}"
+            .formatted(name, requireNonNullElse(excludes, ""));
+
+    assertThat(cluster.sendExpecting(expectedStatus, "POST", "/_reindex", body).toString())
+        .contains(expectedStatus == 200 ? "\"alias_swapped\":true" : "remove that alias first");
   }
 
   private static void createListingWithFilter(

@@ -73,6 +73,14 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
     return enabled && (included || (firstByte != '"' && maySelectBelow(includes, path)));
   }
 
+  /** Returns true only if the result has every value at {@code path} and below it. */
+  public boolean selectsSubtree(String path) {
+    return enabled
+        && (includes.isEmpty() || selectsPath(includes, path))
+        && !selectsPath(excludes, path)
+        && !maySelectBelow(excludes, path);
+  }
+
   private static String joinPath(String parentPath, String key) {
     return parentPath.isEmpty() ? key : parentPath + "." + key;
   }

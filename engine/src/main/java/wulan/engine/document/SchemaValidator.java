@@ -8,7 +8,6 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wulan.api.query.Query;
-import wulan.api.query.QueryFields;
 import wulan.engine.analysis.AnalysisSettings;
 import wulan.engine.analysis.DefinitionLimits;
 import wulan.engine.analysis.IndexAnalyzers;
@@ -93,8 +92,7 @@ public final class SchemaValidator implements IndexValidator {
   public @Nullable String findFilterChange(
       IndexMetadata source, IndexMetadata destination, JsonNode filter) {
     var query = filterParser.apply(filter);
-    String difference =
-        new FieldComparison(source, destination).findDifference(QueryFields.collectFields(query));
+    String difference = new FieldComparison(source, destination).findDifference(query);
     return difference != null || source.analysisVersion() >= 3
         ? difference
         : new QueryCompiler(destination, schemas.getSchema(destination), 0)
