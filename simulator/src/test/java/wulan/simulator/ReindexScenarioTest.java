@@ -3,6 +3,8 @@ package wulan.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.api.AfterAll;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -68,6 +70,8 @@ class ReindexScenarioTest {
         }
       };
 
+  private static final Map<Long, Long> DUPLICATE_COUNTS_BY_SEED = new ConcurrentHashMap<>();
+
   private CheckedCluster checked;
   private Simulation simulation;
   private RandomGenerator random;
@@ -81,6 +85,17 @@ class ReindexScenarioTest {
 
   static LongStream listSeeds() {
     return LongStream.rangeClosed(1, Long.getLong("wulan.reindex.seeds", 40));
+  }
+
+  /**
+   * The check of each duplicate refers to the job's own last read, so a job that stops reading too
+   * early passes it. Such a job duplicates far more documents than chance does.
+   */
+  @AfterAll
+  static void checkTotalDuplicateCount() {
+    assertThat(DUPLICATE_COUNTS_BY_SEED.values().stream().mapToLong(Long::longValue).sum())
+        .as("the duplicates of the seeds %s", DUPLICATE_COUNTS_BY_SEED)
+        .isLessThanOrEqualTo(5 + DUPLICATE_COUNTS_BY_SEED.size() / 10);
   }
 
   /**
@@ -127,6 +142,7 @@ class ReindexScenarioTest {
     IDS.forEach(id -> assertThat(countCopies(id)).as(id).isBetween(1L, 2L));
     long copyCount = IDS.stream().mapToLong(this::countCopies).sum();
     assertThat(summary.slices()).containsExactly(new JobCounts(copyCount, 0, 0, 0, 0, 0));
+    DUPLICATE_COUNTS_BY_SEED.put(seed, copyCount - IDS.size());
     // The job must have seen every delete that preceded its last read of that shard.
     for (String id : IDS) {
       List<String> routings = listCopiedRoutings(id);
