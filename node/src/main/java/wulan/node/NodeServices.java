@@ -75,8 +75,8 @@ public final class NodeServices {
    * @param entriesPerSnapshot the number of entries after which a master compacts its Raft log
    * @param filterParser converts the JSON of an alias filter
    * @param keyFormatter prints the bucket keys that pipeline aggregations select or sort by
-   * @param maxInFlightBytes the size of the writes that the node coordinates at once, and also that
-   *     of the matches that it lists for jobs
+   * @param maxInFlightBytes the size of the writes that the node coordinates at once
+   * @param maxJobMatchBytes the size of the matches that the node lists for all jobs
    * @param storage null unless {@code localNode} is a data node
    */
   public record Dependencies(
@@ -88,6 +88,7 @@ public final class NodeServices {
       Function<JsonNode, Query> filterParser,
       KeyFormatter keyFormatter,
       long maxInFlightBytes,
+      long maxJobMatchBytes,
       BlobStore.Factory repositories,
       @Nullable Storage storage) {}
 
@@ -204,7 +205,7 @@ public final class NodeServices {
             replication == null ? _ -> {} : replication::recordSearchLatency);
     jobs =
         new JobService(
-            runtime, view, masterClient, documents, searches, dependencies.maxInFlightBytes);
+            runtime, view, masterClient, documents, searches, dependencies.maxJobMatchBytes);
     runtime
         .getLane(Lane.Kind.SEARCH)
         .rpc()

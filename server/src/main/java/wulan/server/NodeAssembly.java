@@ -105,6 +105,7 @@ final class NodeAssembly implements Closeable {
                 QueryParser::parseAcceptedQuery,
                 BucketLabels::formatKey,
                 memory.getCoordinatedWriteBytes(),
+                memory.getJobMatchBytes(),
                 new BlobStores(options.repositoryPath),
                 storage));
     clusterService = services.getClusterService();

@@ -63,6 +63,11 @@ public record NodeMemory(long heapBytes, long blockCacheBytes) {
     return heapBytes / 8;
   }
 
+  /** Returns the most heap that the matches take which the node has listed for all jobs. */
+  public long getJobMatchBytes() {
+    return heapBytes / 5;
+  }
+
   /** Returns the limit of the unanswered writes on the node's primaries. */
   public long getInFlightWriteBytes() {
     return heapBytes / 5;

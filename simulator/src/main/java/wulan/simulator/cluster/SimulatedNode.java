@@ -152,6 +152,7 @@ public final class SimulatedNode {
                 _ -> Query.MATCH_ALL,
                 KeyFormatter.RAW,
                 4 * shape.replication().maxInFlightBytes(),
+                4 * shape.replication().maxInFlightBytes(),
                 definition -> cluster.getRepository().openStore(definition, getMachine()),
                 dataNode
                     ? new NodeServices.Storage(
