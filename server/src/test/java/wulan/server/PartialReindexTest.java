@@ -2,6 +2,7 @@ package wulan.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -105,6 +106,19 @@ class PartialReindexTest {
 
     cluster.sendExpecting(404, "GET", "/" + index + "/_doc/sold", null);
     sendEvent(409, index, "sold", "external", 4);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A marker refuses an older copy, but does not remove one that has preceded it.",
+      withExceptions = AssertionError.class)
+  void leavesNoOlderCopyOfAnotherIndexInEitherOrder() {
+    sendEvent(201, "reversed-earlier", "sold", "external", 3);
+    copyIndex(200, "reversed-earlier", "reversed");
+
+    copyMatches("active", "reversed", "");
+
+    cluster.sendExpecting(404, "GET", "/reversed/_doc/sold", null);
   }
 
   /**
