@@ -94,6 +94,12 @@ public final class MetadataLimits {
           limit,
           "; change fewer indices at once");
     }
+    // Other requests also report failures, whose reasons must never be refused.
+    if (request instanceof MetadataRequest
+        || request instanceof CreateIndexRequest
+        || request instanceof PutMappingRequest) {
+      StateDelta.checkStrings(changes, before.getEncodingVersion());
+    }
     long newBoundBytes =
         upperBoundBytes < 0 ? -1 : upperBoundBytes + estimateGrowth(changes, after);
     if ((newBoundBytes < 0 || newBoundBytes > limit) && addsDefinitions(request)) {

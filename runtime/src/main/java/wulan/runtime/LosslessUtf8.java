@@ -48,6 +48,17 @@ public final class LosslessUtf8 {
     return output.toByteArray();
   }
 
+  /**
+   * Returns an ID or a routing value, or throws a 400 if it has an unpaired surrogate. UTF-8 would
+   * replace that, so the value would be routed as one string and stored as another.
+   */
+  public static String checkEncodable(String name, String value) {
+    if (findUnpairedSurrogate(value, 0) >= 0) {
+      throw WulanException.createIllegalArgument(name + " must not contain an unpaired surrogate");
+    }
+    return value;
+  }
+
   /** Returns the index of the first unpaired surrogate from {@code start}, or -1. */
   public static int findUnpairedSurrogate(String text, int start) {
     for (int i = start; i < text.length(); i++) {

@@ -334,6 +334,14 @@ class LiveReindexTest {
         .contains(expectedStatus == 200 ? "\"alias_swapped\":true" : "remove that alias first");
   }
 
+  @Test
+  void refusesAnAliasRoutingWithAnUnpairedSurrogate() {
+    String body = "{'aliases':{'seller':{'routing':'shop\\ud83d'}}}";
+
+    assertThat(cluster.sendExpecting(400, "PUT", "/surrogate", body).toString())
+        .contains("routing must not contain an unpaired surrogate");
+  }
+
   private static void createListingWithFilter(
       String alias, String filter, String destinationMapping) {
     createIndices(alias, 1, "{'mappings':" + destinationMapping + "}");

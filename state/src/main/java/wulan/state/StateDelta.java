@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.runtime.codec.BinaryReader;
 import wulan.runtime.codec.BinaryWriter;
 import wulan.runtime.codec.Codec;
+import wulan.runtime.codec.Feature;
 import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.RecordCodec;
 import wulan.runtime.codec.UnsupportedFormatException;
@@ -32,6 +33,13 @@ public record StateDelta(long term, long version, long previousHash, List<StateC
       List<StateChange> changes, int formatVersion, long maxBytes) {
     return StateEncoding.tryEncodeValue(
         ENTRY_CODEC, new EntryData(changes), formatVersion, maxBytes);
+  }
+
+  /** Throws a 400 if nodes of {@code formatVersion} would decode a string differently. */
+  public static void checkStrings(List<StateChange> changes, int formatVersion) {
+    if (!Feature.LOSSLESS_STRINGS.isEnabled(formatVersion)) {
+      StateEncoding.checkSurrogatesPaired(ENTRY_CODEC, new EntryData(changes), formatVersion);
+    }
   }
 
   /** Returns the changes that nodes decode from {@code entryData}, or throws what they would. */

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -30,6 +31,7 @@ import wulan.state.StateBuilder;
 import wulan.state.StateChange;
 import wulan.state.StateSnapshot;
 import wulan.state.admin.MetadataRequest;
+import wulan.state.index.Alias;
 import wulan.state.index.CreateIndexRequest;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.PutMappingRequest;
@@ -80,6 +82,27 @@ class MetadataLimitsTest {
                 new MetadataLimits()
                     .checkChanges(request, List.of(change), before, builder.getState()))
         .hasMessageContaining(LIMIT);
+  }
+
+  @Test
+  void refusesAnUnpairedSurrogateUntilFinalization() {
+    IndexMetadata index = ControlPlaneCluster.createMetadata(cluster.createAddIndex("cars"));
+    Alias alias = new Alias("seller", null, "shop\ud83d", null, null, null);
+    List<StateChange> changes =
+        List.of(
+            new StateChange.PutIndex(index.withAliases(new TreeMap<>(Map.of("seller", alias)))));
+    MasterRequest request = new MetadataRequest.UpdateAliases(nextId++, List.of());
+    IntConsumer checkInVersion =
+        formatVersion -> {
+          StateBuilder builder = new StateBuilder(ClusterState.EMPTY);
+          builder.applyChange(new StateChange.SetFormatVersion(formatVersion));
+          ClusterState before = builder.getState();
+          changes.forEach(builder::applyChange);
+          new MetadataLimits().checkChanges(request, changes, before, builder.getState());
+        };
+
+    assertThatThrownBy(() -> checkInVersion.accept(4)).hasMessageContaining("unpaired surrogate");
+    assertThatCode(() -> checkInVersion.accept(5)).doesNotThrowAnyException();
   }
 
   @Test

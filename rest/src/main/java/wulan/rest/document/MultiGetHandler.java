@@ -15,6 +15,7 @@ import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;
 import wulan.runtime.Json;
 import wulan.runtime.Limit;
+import wulan.runtime.LosslessUtf8;
 import wulan.runtime.WulanException;
 
 /** Serves {@code _mget}. */
@@ -135,7 +136,7 @@ record MultiGetHandler(DocumentReader reader, StoredFieldExtractor extractor)
       throw WulanException.createIllegalArgument(
           "[" + name + "] must be a string or an integer, but was the decimal [" + value + "]");
     }
-    return WriteSpec.checkEncodable(name, getScalar(name, value));
+    return LosslessUtf8.checkEncodable(name, getScalar(name, value));
   }
 
   private static String getScalar(String name, JsonNode value) {

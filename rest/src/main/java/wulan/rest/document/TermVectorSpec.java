@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.dsl.json.JsonOptions;
 import wulan.rest.http.RestRequest;
 import wulan.runtime.Json;
+import wulan.runtime.LosslessUtf8;
 import wulan.runtime.WulanException;
 
 /**
@@ -89,7 +90,7 @@ record TermVectorSpec(
         new TermVectorSpec(
             GetSpec.createSpec(
                     index,
-                    id == null ? "" : WriteSpec.checkEncodable("_id", id),
+                    id == null ? "" : LosslessUtf8.checkEncodable("_id", id),
                     options.findString("routing"),
                     null,
                     List.of(),

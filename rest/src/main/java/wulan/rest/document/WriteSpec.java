@@ -60,7 +60,7 @@ public final class WriteSpec {
    */
   boolean setParameter(String name, String value) {
     switch (name) {
-      case "routing" -> routing = value.isEmpty() ? null : checkEncodable(name, value);
+      case "routing" -> routing = value.isEmpty() ? null : LosslessUtf8.checkEncodable(name, value);
       case "version" -> version = parseLong(name, value);
       case "version_type" ->
           versionType =
@@ -158,18 +158,7 @@ public final class WriteSpec {
               + "; the limit is "
               + Limit.ID_BYTES);
     }
-    checkEncodable("_id", id);
-  }
-
-  /**
-   * Returns an ID or a routing value, or throws a 400 if it has an unpaired surrogate. UTF-8 would
-   * replace that, so the value would be routed as one string and stored as another.
-   */
-  static String checkEncodable(String name, String value) {
-    if (LosslessUtf8.findUnpairedSurrogate(value, 0) >= 0) {
-      throw WulanException.createIllegalArgument(name + " must not contain an unpaired surrogate");
-    }
-    return value;
+    LosslessUtf8.checkEncodable("_id", id);
   }
 
   private Condition toCondition() {

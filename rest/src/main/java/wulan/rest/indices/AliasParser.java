@@ -10,6 +10,7 @@ import wulan.api.script.Script;
 import wulan.dsl.json.JsonFields;
 import wulan.dsl.query.QueryParser;
 import wulan.runtime.Json;
+import wulan.runtime.LosslessUtf8;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.RecordTrees;
 import wulan.state.admin.AliasAction;
@@ -115,6 +116,8 @@ final class AliasParser {
 
   private static @Nullable String findRouting(ObjectNode fields, String key) {
     String routing = JsonFields.findString(fields, fields.hasNonNull(key) ? key : "routing");
-    return routing == null || routing.isEmpty() ? null : routing;
+    return routing == null || routing.isEmpty()
+        ? null
+        : LosslessUtf8.checkEncodable("routing", routing);
   }
 }

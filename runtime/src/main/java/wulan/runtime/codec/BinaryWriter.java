@@ -21,6 +21,7 @@ public final class BinaryWriter {
   private byte[] bytes;
   private int size;
   private int formatVersion;
+  private boolean refusingSurrogates;
   private SharedValues.@Nullable Writer sharedValues;
 
   /** Creates a writer of {@link FormatVersions#BASE}. */
@@ -116,7 +117,15 @@ public final class BinaryWriter {
     size += length;
   }
 
+  /** Makes {@link #writeString} throw a 400 for a string with an unpaired surrogate. */
+  public void refuseUnpairedSurrogates() {
+    refusingSurrogates = true;
+  }
+
   public void writeString(String value) {
+    if (refusingSurrogates) {
+      LosslessUtf8.checkEncodable("until the upgrade is finalized, metadata", value);
+    }
     writeBytes(LosslessUtf8.encodeString(value));
   }
 

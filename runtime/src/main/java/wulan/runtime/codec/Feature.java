@@ -24,6 +24,9 @@ public enum Feature {
   /** The state records the version at which each alias last changed. */
   ALIAS_VERSIONS(3),
 
+  /** Every node decodes an unpaired surrogate as itself, so metadata can have one. */
+  LOSSLESS_STRINGS(5),
+
   /** The marker of an excluded document names its index, and refuses older copies from others. */
   MARKER_SOURCES(5),
 

@@ -34,6 +34,14 @@ public final class StateEncoding {
     return writer.getSize() > maxBytes ? null : writer.toByteArray();
   }
 
+  /** Throws a 400 if a string of {@code value}, other than in JSON, has an unpaired surrogate. */
+  public static <T> void checkSurrogatesPaired(Codec<T> codec, T value, int formatVersion) {
+    BinaryWriter writer = new BinaryWriter(formatVersion);
+    writer.setSharedValues(new SharedValueWriter(Long.MAX_VALUE));
+    writer.refuseUnpairedSurrogates();
+    codec.writeValue(writer, value);
+  }
+
   public static <T> T readValue(Codec<T> codec, BinaryReader reader, String subject)
       throws UnsupportedFormatException {
     reader.setFormatVersion(
