@@ -22,6 +22,11 @@ public interface DocumentProcessor {
   @Nullable JsonNode validateDocument(
       IndexMetadata index, String id, byte[] source, Supplier<@Nullable StoredSource> storedSource);
 
+  /** As {@link #validateDocument}, for a document that a reindex copies from another index. */
+  default @Nullable JsonNode validateCopy(IndexMetadata index, String id, byte[] source, Supplier<@Nullable StoredSource> storedSource) {
+    return validateDocument(index, id, source, storedSource);
+  }
+
   /**
    * Returns true if {@code partial} alone shows that {@link #validateDocument} would return null
    * for {@code merged}, its merge into the source of {@code stored}. False leaves that undecided.

@@ -8,6 +8,7 @@ import wulan.engineapi.document.DocumentProcessor;
 import wulan.engineapi.source.ValueSelector;
 import wulan.engineapi.store.Operation;
 import wulan.runtime.Json;
+import wulan.engine.percolate.SavedQueryFields;
 import wulan.state.index.IndexMetadata;
 
 /** Validates and merges sources for primaries. Thread-safe. */
@@ -25,6 +26,11 @@ public final class SourceProcessor implements DocumentProcessor {
       byte[] source,
       Supplier<@Nullable StoredSource> storedSource) {
     return new SourceValidator(schemas.getSchema(index), id, source, storedSource).validateSource();
+  }
+
+  @Override
+  public @Nullable JsonNode validateCopy(IndexMetadata index, String id, byte[] source, Supplier<@Nullable StoredSource> storedSource) {
+    return ScopedValue.where(SavedQueryFields.IS_COPY, true).<@Nullable JsonNode, RuntimeException>call(() -> validateDocument(index, id, source, storedSource));
   }
 
   @Override

@@ -43,6 +43,7 @@ import wulan.engineapi.store.Operation;
 import wulan.runtime.ExactJson;
 import wulan.runtime.WulanException;
 import wulan.runtime.memory.TaskMemory;
+import wulan.runtime.regex.StepBudget;
 import wulan.state.mapping.TypeVariant;
 
 /**
@@ -106,9 +107,11 @@ public final class PercolateQuery extends IdentityQuery {
       }
       blocks.add(parseDocument(json, mergedSchema));
     }
-    this.schema = mergedSchema;
+    IndexSchema finalSchema = mergedSchema;
+    this.schema = finalSchema;
     try {
-      documents = new HeapDocuments(mergedSchema, blocks);
+      // Each source has passed the limit of steps of one write, so they do not share the query's.
+      documents = StepBudget.createShared(schema.getAnalyzers().getStoredTextOrigin()).runInSharedScope(() -> new HeapDocuments(finalSchema, blocks));
       features = DocumentFeatures.readFeatures(documents, mergedSchema);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);

@@ -29,6 +29,12 @@ public record SavedQueryFields(String path) {
   /** The JSON is split into terms, each of which starts with its index as two bytes. */
   private static final int CHUNK_BYTES = IndexWriter.MAX_TERM_LENGTH - Short.BYTES;
 
+  /**
+   * Bound while a copy from another index is validated. Its saved search can name an unmapped field,
+   * as release 0.4.0 accepted, if a percolation maps such fields dynamically.
+   */
+  public static final ScopedValue<Boolean> IS_COPY = ScopedValue.newInstance();
+
   /** Throws a 400 unless {@code saved} can be compiled for {@code schema}. */
   public static void checkQuery(SavedQuery saved, IndexSchema schema) {
     QueryParser.parseQuery(Json.parseJson(saved.getJson())); // Applies the limits of a request.
@@ -39,6 +45,10 @@ public record SavedQueryFields(String path) {
             observedSchema ->
                 QueryCompiler.createForSavedQuery(observedSchema, 0)
                     .compileQuery(saved.getQuery()));
+    String dynamic = schema.getMapping().root().findString("dynamic");
+    if (IS_COPY.isBound() && (dynamic == null || dynamic.equals("true"))) {
+      names.removeIf(name -> !name.startsWith("_"));
+    }
     saved.checkFields(names, schema);
   }
 

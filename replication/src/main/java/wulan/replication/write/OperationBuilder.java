@@ -423,6 +423,13 @@ final class OperationBuilder {
     return resolveWrite(target, PartialSource.wrapWhole(output.source()), head);
   }
 
+  private @Nullable JsonNode validateSource(WriteItem item, byte[] json) {
+    String id = item.id();
+    return write.jobId != 0 && !(item.action() instanceof WriteItem.Update)
+        ? documents.validateCopy(patchedIndex, id, json, () -> records.findLiveSource(id))
+        : documents.validateDocument(patchedIndex, id, json, () -> records.findLiveSource(id));
+  }
+
   /**
    * The logged operation omits the values of {@code source} that {@code previousHead} omits, except
    * those that {@code item} returns, which a retry reads from the log.
@@ -438,11 +445,7 @@ final class OperationBuilder {
             && item.action() instanceof WriteItem.Update update
             && update.script() == null
             && documents.isValidEdit(patchedIndex, previousHead, update.partial(), source.json());
-    JsonNode patch =
-        source == null || validEdit
-            ? null
-            : documents.validateDocument(
-                patchedIndex, item.id(), source.json(), () -> records.findLiveSource(item.id()));
+    JsonNode patch = source == null || validEdit ? null : validateSource(item, source.json());
     checkCondition(target);
     if (patch != null && write.mappingFailure != null) {
       unmappedIds.add(item.id());

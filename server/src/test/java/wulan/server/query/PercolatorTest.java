@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import wulan.runtime.Json;
+import java.util.Collections;
 import wulan.server.TestCluster;
 
 /** A saved search matches a document exactly if the same search finds it. */
@@ -153,6 +154,31 @@ class PercolatorTest {
 
     sendOk("PUT", "/unmapped/_mapping", "{'dynamic':false}");
     assertThat(percolate("unmapped", soldListing)).containsExactly("0", "2");
+  }
+
+  @Test
+  void copiesASavedSearchWhoseFieldIsMappedLater() {
+    createIndex("original", "'title':{'type':'text'},'status':{'type':'keyword'}",
+        "{'query_string':{'query':'title:bike AND NOT status:sold'}}", "{'term':{'status':'Sold'}}");
+    createIndex("copy", "'title':{'type':'text'}");
+
+    sendOk("POST", "/_reindex?refresh", "{'source':{'index':'original'},'dest':{'index':'copy'}}");
+
+    assertThat(percolate("copy", "{'title':'bike'}")).containsExactly("0");
+    assertThat(percolate("copy", "{'title':'bike','status':'sold'}")).isEmpty();
+    putMapping("copy", "'status':{'type':'keyword'}");
+    assertThat(percolate("copy", "{'title':'bike','status':'sold'}")).isEmpty();
+    assertThat(percolate("copy", "{'status':'Sold'}")).containsExactly("1");
+  }
+
+  @Test
+  void givesEachListingItsOwnLimitOfAnalysis() {
+    sendOk("PUT", "/names", "{'settings':{'number_of_shards':1,'analysis':{'filter':{'sounds':{'type':'phonetic','encoder':'beider_morse'}},"
+        + "'analyzer':{'default':{'tokenizer':'whitespace','filter':'sounds'}}}}}");
+    putMapping("names", "'query':{'type':'percolator'},'title':{'type':'text'}");
+    sendOk("PUT", "/names/_doc/0?refresh", "{'query':{'match':{'title':'bike'}}}");
+
+    assertThat(findPairs("names", Collections.nCopies(60, Json.createObject().put("title", "bike mountain ".repeat(100))), 0)).hasSize(60);
   }
 
   @Test
