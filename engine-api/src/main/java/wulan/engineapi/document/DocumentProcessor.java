@@ -23,7 +23,11 @@ public interface DocumentProcessor {
       IndexMetadata index, String id, byte[] source, Supplier<@Nullable StoredSource> storedSource);
 
   /** As {@link #validateDocument}, for a document that a reindex copies from another index. */
-  default @Nullable JsonNode validateCopy(IndexMetadata index, String id, byte[] source, Supplier<@Nullable StoredSource> storedSource) {
+  default @Nullable JsonNode validateCopy(
+      IndexMetadata index,
+      String id,
+      byte[] source,
+      Supplier<@Nullable StoredSource> storedSource) {
     return validateDocument(index, id, source, storedSource);
   }
 

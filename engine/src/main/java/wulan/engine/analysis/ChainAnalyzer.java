@@ -140,7 +140,8 @@ final class ChainAnalyzer extends Analyzer {
   Set<String> findSynonymPrefixes(String text) {
     Set<String> prefixes = new LinkedHashSet<>();
     for (Stage<TokenStream> stage : tokenFilters) {
-      if (stage.synonymPrefixes() instanceof SynonymPrefixes table) {
+      SynonymPrefixes table = stage.synonymPrefixes();
+      if (table != null) {
         prefixes.addAll(table.findPrefixes(text));
       }
     }

@@ -4,11 +4,11 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.percolate.SavedQueryFields;
 import wulan.engineapi.document.DocumentProcessor;
 import wulan.engineapi.source.ValueSelector;
 import wulan.engineapi.store.Operation;
 import wulan.runtime.Json;
-import wulan.engine.percolate.SavedQueryFields;
 import wulan.state.index.IndexMetadata;
 
 /** Validates and merges sources for primaries. Thread-safe. */
@@ -29,8 +29,14 @@ public final class SourceProcessor implements DocumentProcessor {
   }
 
   @Override
-  public @Nullable JsonNode validateCopy(IndexMetadata index, String id, byte[] source, Supplier<@Nullable StoredSource> storedSource) {
-    return ScopedValue.where(SavedQueryFields.IS_COPY, true).<@Nullable JsonNode, RuntimeException>call(() -> validateDocument(index, id, source, storedSource));
+  public @Nullable JsonNode validateCopy(
+      IndexMetadata index,
+      String id,
+      byte[] source,
+      Supplier<@Nullable StoredSource> storedSource) {
+    return ScopedValue.where(SavedQueryFields.IS_COPY, true)
+        .<@Nullable JsonNode, RuntimeException>call(
+            () -> validateDocument(index, id, source, storedSource));
   }
 
   @Override

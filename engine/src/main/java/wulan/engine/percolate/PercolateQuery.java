@@ -111,7 +111,9 @@ public final class PercolateQuery extends IdentityQuery {
     this.schema = finalSchema;
     try {
       // Each source has passed the limit of steps of one write, so they do not share the query's.
-      documents = StepBudget.createShared(schema.getAnalyzers().getStoredTextOrigin()).runInSharedScope(() -> new HeapDocuments(finalSchema, blocks));
+      documents =
+          StepBudget.createShared(schema.getAnalyzers().getStoredTextOrigin())
+              .runInSharedScope(() -> new HeapDocuments(finalSchema, blocks));
       features = DocumentFeatures.readFeatures(documents, mergedSchema);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);

@@ -30,8 +30,8 @@ public record SavedQueryFields(String path) {
   private static final int CHUNK_BYTES = IndexWriter.MAX_TERM_LENGTH - Short.BYTES;
 
   /**
-   * Bound while a copy from another index is validated. Its saved search can name an unmapped field,
-   * as release 0.4.0 accepted, if a percolation maps such fields dynamically.
+   * Bound while a copy from another index is validated. Its saved search can name an unmapped
+   * field, as release 0.4.0 accepted, if a percolation maps such fields dynamically.
    */
   public static final ScopedValue<Boolean> IS_COPY = ScopedValue.newInstance();
 

@@ -291,7 +291,7 @@ class FieldMatch {
         Query clause = createSectionQuery(paths, usesPhrases, prefix);
         // A document has no term for the part of the text that consists of stop words.
         boolean hasGap = paths.size() < sections.get(i).size();
-        if (!hasGap && document != null) {
+        if (document != null) {
           clause = includeOwnText(clause, paths, document, usesPhrases, prefix);
         }
         builder.add(clause, hasGap ? Occur.SHOULD : getOperator());

@@ -181,7 +181,8 @@ record NumericSortColumn(
 
   private static long computeMissingKey(
       SortKey.Field key, NumberEncoding encoding, @Nullable ToLongFunction<String> textParser) {
-    if (key.findMissingLong() instanceof Long extreme) {
+    Long extreme = key.findMissingLong();
+    if (extreme != null) {
       return encoding.toKey(extreme > 0 ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY);
     }
     Number number = parseNumber(key.missing(), key.missing().matches("-?\\d+") ? null : textParser);

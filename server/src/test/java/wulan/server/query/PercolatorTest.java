@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -19,7 +20,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import wulan.runtime.Json;
-import java.util.Collections;
 import wulan.server.TestCluster;
 
 /** A saved search matches a document exactly if the same search finds it. */
@@ -158,8 +158,11 @@ class PercolatorTest {
 
   @Test
   void copiesASavedSearchWhoseFieldIsMappedLater() {
-    createIndex("original", "'title':{'type':'text'},'status':{'type':'keyword'}",
-        "{'query_string':{'query':'title:bike AND NOT status:sold'}}", "{'term':{'status':'Sold'}}");
+    createIndex(
+        "original",
+        "'title':{'type':'text'},'status':{'type':'keyword'}",
+        "{'query_string':{'query':'title:bike AND NOT status:sold'}}",
+        "{'term':{'status':'Sold'}}");
     createIndex("copy", "'title':{'type':'text'}");
 
     sendOk("POST", "/_reindex?refresh", "{'source':{'index':'original'},'dest':{'index':'copy'}}");
@@ -173,12 +176,21 @@ class PercolatorTest {
 
   @Test
   void givesEachListingItsOwnLimitOfAnalysis() {
-    sendOk("PUT", "/names", "{'settings':{'number_of_shards':1,'analysis':{'filter':{'sounds':{'type':'phonetic','encoder':'beider_morse'}},"
-        + "'analyzer':{'default':{'tokenizer':'whitespace','filter':'sounds'}}}}}");
+    sendOk(
+        "PUT",
+        "/names",
+        "{'settings':{'number_of_shards':1,'analysis':{'filter':{'sounds':{'type':'phonetic','encoder':'beider_morse'}},"
+            + "'analyzer':{'default':{'tokenizer':'whitespace','filter':'sounds'}}}}}");
     putMapping("names", "'query':{'type':'percolator'},'title':{'type':'text'}");
     sendOk("PUT", "/names/_doc/0?refresh", "{'query':{'match':{'title':'bike'}}}");
 
-    assertThat(findPairs("names", Collections.nCopies(60, Json.createObject().put("title", "bike mountain ".repeat(100))), 0)).hasSize(60);
+    assertThat(
+            findPairs(
+                "names",
+                Collections.nCopies(
+                    60, Json.createObject().put("title", "bike mountain ".repeat(100))),
+                0))
+        .hasSize(60);
   }
 
   @Test

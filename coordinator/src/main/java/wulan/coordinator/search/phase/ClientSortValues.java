@@ -91,12 +91,12 @@ public record ClientSortValues(List<SortKey> sort, boolean hasMixedTypes, int se
     }
     List<@Nullable Object> values = new ArrayList<>(after.sortValues());
     for (int i = 0; i < values.size(); i++) {
+      Long missingLong = hasMixedTypes ? HitComparator.findMissingLong(sort.get(i)) : null;
       if (sort.get(i) instanceof SortKey.ShardDoc
           && String.valueOf(values.get(i)).matches("\\d{1,16}")) {
         long value = Long.parseLong(String.valueOf(values.get(i)));
         values.set(i, shiftOrdinal(value, seqNoBits, HIT_SEQ_NO_BITS));
-      } else if (hasMixedTypes
-          && HitComparator.findMissingLong(sort.get(i)) instanceof Long missingLong
+      } else if (missingLong != null
           && values.get(i) instanceof Double value
           && value.doubleValue() == missingLong.doubleValue()) {
         values.set(i, missingLong); // A client whose numbers are doubles has rounded it.
