@@ -2,6 +2,7 @@ package wulan.engine.query;
 
 import java.io.IOException;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.search.BooleanClause.Occur;
@@ -66,9 +67,7 @@ public final class KnnQuery extends IdentityQuery {
     BooleanQuery.Builder filter =
         new BooleanQuery.Builder()
             .add(
-                scope.aliasFilter() == null
-                    ? Compilation.MATCH_ALL
-                    : compilation.compiler.compileQuery(scope.aliasFilter()),
+Objects.requireNonNullElse(compilation.compiler.compileAliasFilter(), Compilation.MATCH_ALL),
                 Occur.FILTER);
     if (knn.filter() != null) {
       filter.add(compilation.compileRoot(knn.filter()), Occur.FILTER);

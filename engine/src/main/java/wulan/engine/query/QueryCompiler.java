@@ -76,7 +76,20 @@ public final class QueryCompiler {
   }
 
   public KnnScope getKnnScope() {
-    return knnScope == null ? new KnnScope(null, true) : knnScope;
+    return knnScope == null ? new KnnScope(null, nowMillis, true) : knnScope;
+  }
+
+  /** Compiles the filter of the searched alias at its own time, or returns null without one. */
+  public @Nullable Query compileAliasFilter() {
+    KnnScope scope = getKnnScope();
+    if (scope.aliasFilter() == null) {
+      return null;
+    }
+    QueryCompiler compiler =
+        scope.aliasNowMillis() == nowMillis
+            ? this
+            : new QueryCompiler(index, schema, scope.aliasNowMillis()).setKnnScope(scope);
+    return compiler.compileQuery(scope.aliasFilter());
   }
 
   /** Compiles a query on top-level documents; throws a 400 if it does not fit the mapping. */

@@ -22,15 +22,10 @@ record CompiledQueries(
     SearchBody body = request.body();
     QueryCompiler compiler =
         new QueryCompiler(shard.index(), schemas.getSchema(shard.index()), request.nowMillis())
-            .setKnnScope(KnnExecutor.createScope(shard));
-    QueryCompiler aliasCompiler =
-        request.getAliasNowMillis() == request.nowMillis()
-            ? compiler
-            : new QueryCompiler(shard.index(), compiler.getSchema(), request.getAliasNowMillis())
-                .setKnnScope(KnnExecutor.createScope(shard));
+            .setKnnScope(KnnExecutor.createScope(request, shard));
     return new CompiledQueries(
         compiler,
-        shard.filter() == null ? null : aliasCompiler.compileQuery(shard.filter()),
+        compiler.compileAliasFilter(),
         compiler.compileQuery(body.query()),
         body.postFilter() == null ? null : compiler.compileQuery(body.postFilter()));
   }

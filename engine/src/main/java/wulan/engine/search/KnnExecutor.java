@@ -23,6 +23,7 @@ import wulan.engine.vector.NeighborsQuery;
 import wulan.engine.vector.VectorClusters;
 import wulan.engineapi.search.NodeSearcher.Shard;
 import wulan.engineapi.search.PartialResult;
+import wulan.engineapi.search.ShardSearchRequest;
 import wulan.runtime.memory.TaskMemory;
 
 /** Runs a {@link KnnQuery}: the executor evaluates its filter for a {@link NeighborSearch}. */
@@ -30,8 +31,8 @@ final class KnnExecutor {
   private KnnExecutor() {}
 
   /** Returns the scope of a search in the index of {@code shard}. */
-  static KnnScope createScope(Shard shard) {
-    return new KnnScope(shard.filter(), SnapshotReader.getReader(shard).isLongLived());
+  static KnnScope createScope(ShardSearchRequest request, Shard shard) {
+    return new KnnScope(shard.filter(), request.getAliasNowMillis(), SnapshotReader.getReader(shard).isLongLived());
   }
 
   /** Reports the fields of a compiled search, so that they get clusters. */
