@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import wulan.api.page.PageCursor;
 
 /** Searches of indices that give one field different types. */
 class SeveralIndicesTest {
@@ -28,6 +30,9 @@ class SeveralIndicesTest {
     createIndex("float", "float", "7", "7.5");
     createIndex("sparse", "long", "null", "8");
     createIndex("huge", "double", "1e19", "null", "-1e19");
+    createIndex("unpriced", "integer", "null", "null", "null");
+    createIndex("limits", "long", "2147483647", "-2147483648", "3000000000", "-3000000000");
+    createIndex("wide", "long", "3000000000");
     createIndex("keyword", "keyword", "7");
     createIndex("date", "date", "null", "null");
   }
@@ -81,6 +86,89 @@ class SeveralIndicesTest {
 
     assertThat(hits.get(hitCount - 1).at("/_source/n").isNull()).isTrue();
     assertThat(nextHits).containsExactly(hits.get(hitCount - 1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"asc, long", "desc, long", "asc, float", "desc, float"})
+  void continuesAmongMissingIntegersAfterTheIndicesChange(String order, String addedIndex) {
+    String sort = "'sort': [{'n': '%s'}, '_id']".formatted(order);
+    String indices = "unpriced," + addedIndex;
+    JsonNode firstPage =
+        searchIndices("unpriced", "{%s, 'size': 1, 'cursor': '*'}".formatted(sort));
+    List<String> ids = searchIndices("unpriced", "{" + sort + "}").findValuesAsText("_id");
+    JsonNode widenedPosition = searchIndices(indices, "{" + sort + "}").at("/hits/hits/2/sort");
+
+    for (JsonNode page :
+        List.of(
+            searchIndices(
+                indices, "{%s, 'cursor': %s}".formatted(sort, firstPage.get("next_cursor"))),
+            searchIndices(
+                indices,
+                "{%s, 'search_after': %s}".formatted(sort, firstPage.at("/hits/hits/0/sort"))),
+            searchIndices(
+                "unpriced", "{%s, 'search_after': %s}".formatted(sort, widenedPosition)))) {
+      assertThat(page.findValuesAsText("_id")).isEqualTo(ids.subList(1, 3));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"asc", "desc"})
+  void continuesAfterALongThatEqualsTheSortValueOfAMissingInteger(String order) {
+    String sort = "'sort': [{'n': '%s'}, '_id']".formatted(order);
+    JsonNode hits = searchIndices("integer,limits", "{" + sort + "}").at("/hits/hits");
+
+    for (int rank = 1; rank < hits.size(); rank++) {
+      String body = "{%s, 'search_after': %s}".formatted(sort, hits.get(rank - 1).get("sort"));
+      assertThat(searchIndices("integer,limits", body).at("/hits/hits"))
+          .containsExactlyElementsOf(hits.valueStream().skip(rank).toList());
+    }
+  }
+
+  @Test
+  void keepsTheOrderOfACursorFromAnEarlierFormat() {
+    String sort = "'sort': ['n', '_id']";
+    PageCursor cursor =
+        PageCursor.parseToken(
+            searchIndices("unpriced", "{%s, 'size': 1, 'cursor': '*'}".formatted(sort))
+                .get("next_cursor")
+                .asText());
+    String token =
+        new PageCursor(cursor.offset(), cursor.organic(), cursor.promoted(), null).toToken();
+    List<String> values = new ArrayList<>();
+
+    for (int i = 0; i < 3; i++) {
+      JsonNode page =
+          searchIndices("unpriced,wide", "{%s, 'size': 1, 'cursor': '%s'}".formatted(sort, token));
+      values.addAll(page.findValuesAsText("n"));
+      token = page.path("next_cursor").asText();
+    }
+
+    assertThat(values).containsExactly("null", "null", "3000000000");
+  }
+
+  @Test
+  void sortsAMissingIntegerLastAmongPromotedHits() {
+    JsonNode response =
+        searchIndices(
+            "integer,long",
+            "{'promote': {'query': {'match_all': {}}, 'positions': [0], 'every': 1, 'sort': ['n']}}");
+
+    assertThat(response.findValuesAsText("n")).containsExactly("7", "7", "3000000000", "null");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"integer,long", "integer,double", "float,huge", "long,huge"})
+  void expandsAGroupWhoseKeyIsBeyondTheRangeOfAnotherIndex(String indices) {
+    JsonNode response =
+        searchIndices(indices, "{'collapse': {'field': 'n', 'inner_hits': {'name': 'group'}}}");
+
+    assertThat(
+            response
+                .at("/hits/hits")
+                .valueStream()
+                .mapToInt(hit -> hit.at("/inner_hits/group/hits/hits").size())
+                .sum())
+        .isEqualTo(response.at("/hits/total/value").asInt());
   }
 
   @Test

@@ -60,6 +60,10 @@ public record Composition(
     return new Composition(hybrid, promotion, newCursor, pipelineName, organicDepth, promotedDepth);
   }
 
+  public Composition withPromotion(Promotion newPromotion) {
+    return new Composition(hybrid, newPromotion, cursor, pipelineName, organicDepth, promotedDepth);
+  }
+
   public Composition withHybrid(Hybrid newHybrid) {
     return new Composition(newHybrid, promotion, cursor, pipelineName, organicDepth, promotedDepth);
   }

@@ -37,7 +37,8 @@ final class PageComposer {
 
     /**
      * Without {@code hasStableKeys}, a score depends on the order of other hits, which an edit can
-     * change. A position then treats all hits as tied.
+     * change, or an edit can move a shown hit to another ranking. A position then treats all hits
+     * as tied.
      */
     CandidateQueue(
         List<Candidate> candidates,
@@ -90,7 +91,8 @@ final class PageComposer {
     /** Returns the position after the last hit that this page or an earlier one has taken. */
     PageCursor.Position getPosition(PageCursor.Position start) {
       if (takenHits.isEmpty()) {
-        return new PageCursor.Position(start.lastHit(), nextIndex, start.tiedHits());
+        return new PageCursor.Position(
+            start.lastHit(), Math.max(nextIndex, start.tiedHits().size()), start.tiedHits());
       }
       Hit last = Rankings.removeTag(takenHits.getLast());
       return new PageCursor.Position(
@@ -148,7 +150,9 @@ final class PageComposer {
     Hybrid hybrid = composition.hybrid();
     if (hybrid == null) {
       fuser = null;
-      organic = createQueue(searches.getFirst(), rankings.getFirst());
+      organic =
+          createQueue(
+              searches.getFirst(), rankings.getFirst(), searches.getFirst().rescore() == null);
     } else {
       fuser =
           new ScoreFuser(
@@ -158,7 +162,7 @@ final class PageComposer {
     promoted =
         composition.promotion() == null
             ? new CandidateQueue(List.of(), List.of(), false, true)
-            : createQueue(searches.getLast(), rankings.getLast());
+            : createQueue(searches.getLast(), rankings.getLast(), false);
   }
 
   /** Returns the hits from the cursor to the end of the page. The caller may modify the list. */
@@ -196,14 +200,14 @@ final class PageComposer {
         fused.isEmpty() ? Float.NaN : fused.getFirst().ranked().score());
   }
 
-  private CandidateQueue createQueue(SearchBody search, List<Hit> ranking) {
+  private CandidateQueue createQueue(SearchBody search, List<Hit> ranking, boolean hasStableKeys) {
     List<Candidate> candidates = new ArrayList<>(ranking.size());
     ranking.forEach(hit -> candidates.add(new Candidate(hit, hit)));
     return new CandidateQueue(
         candidates,
         search.hits().sort(),
         ranking.size() >= search.hits().getLimit(),
-        search.rescore() == null);
+        hasStableKeys);
   }
 
   private List<ComposedPage.Entry> placeHits(boolean explainsFusion) {

@@ -41,7 +41,15 @@ public record PageCursor(
    * @param nowMillis the value of {@code now} on the first page
    * @param indexHashes one hash of the UUID of each index that the earlier pages have searched
    */
-  public record Origin(long nowMillis, List<Integer> indexHashes) {}
+  public record Origin(long nowMillis, List<Integer> indexHashes) {
+    public boolean containsIndex(IndexUuid uuid) {
+      return indexHashes.contains(hashIndex(uuid));
+    }
+
+    private static int hashIndex(IndexUuid uuid) {
+      return Long.hashCode(uuid.value());
+    }
+  }
 
   /**
    * A hit of an earlier page.
@@ -92,7 +100,7 @@ public record PageCursor(
    * scores and sort values.
    */
   public PageCursor bindToSearch(List<IndexUuid> indices, long nowMillis) {
-    List<Integer> indexHashes = indices.stream().map(uuid -> Long.hashCode(uuid.value())).toList();
+    List<Integer> indexHashes = indices.stream().map(Origin::hashIndex).toList();
     if (origin != null && !new HashSet<>(indexHashes).containsAll(origin.indexHashes())) {
       throw WulanException.createIllegalArgument(
           "[cursor] is from a search of an index that this search does not include, because an alias has moved or the index was deleted; start again with the cursor ["
@@ -104,6 +112,11 @@ public record PageCursor(
         organic,
         promoted,
         new Origin(origin == null ? nowMillis : origin.nowMillis(), indexHashes));
+  }
+
+  /** Returns whether the first page preceded format version 5. Later pages keep its rules. */
+  public boolean isFromEarlierFormat() {
+    return origin == null && offset > 0;
   }
 
   /** Decodes {@link #START_TOKEN} or a result of {@link #toToken}. Any other text is a 400. */

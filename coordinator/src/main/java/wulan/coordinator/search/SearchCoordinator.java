@@ -233,7 +233,8 @@ public final class SearchCoordinator {
       SearchTargets targets,
       SearchRequest request,
       Callback<SearchResponse> callback) {
-    ClientSortValues converter = ClientSortValues.createConverter(targets, request);
+    ClientSortValues converter =
+        ClientSortValues.createConverter(targets, request, lane.network().getFormatVersion());
     SearchExecution.executeSearch(
         services,
         contexts::pinReaders,

@@ -151,6 +151,22 @@ class SearchConsistencyTest {
   }
 
   @Test
+  void releasesThePinnedReadersOfANodeThatAnswersAfterTheHedge() {
+    for (int i = 0; i < 20; i++) {
+      cluster.getClientNode().searchShards(createCollapseRequest());
+    }
+    for (var slowNode : cluster.nodes.subList(0, SimulatedSearchCluster.DATA_NODE_COUNT)) {
+      slowNode.machine.setPaused(true);
+
+      cluster.getClientNode().searchShards(createCollapseRequest());
+
+      slowNode.machine.setPaused(false);
+      cluster.simulation.runFor(Nanos.ofSeconds(10));
+      assertThat(cluster.nodes).allSatisfy(node -> assertThat(node.readerReferenceCount).isZero());
+    }
+  }
+
+  @Test
   void repeatsACollapseOnOtherCopiesIfANodeFailsBeforeItsInnerHits() {
     cluster.nodes.forEach(
         node ->

@@ -67,7 +67,8 @@ public final class KnnQuery extends IdentityQuery {
     BooleanQuery.Builder filter =
         new BooleanQuery.Builder()
             .add(
-Objects.requireNonNullElse(compilation.compiler.compileAliasFilter(), Compilation.MATCH_ALL),
+                Objects.requireNonNullElse(
+                    compilation.compiler.compileAliasFilter(), Compilation.MATCH_ALL),
                 Occur.FILTER);
     if (knn.filter() != null) {
       filter.add(compilation.compileRoot(knn.filter()), Occur.FILTER);

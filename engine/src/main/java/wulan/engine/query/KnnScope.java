@@ -14,7 +14,8 @@ import wulan.api.query.Query;
  *     They must find the same neighbors, so they use no clusters, which change in the background
  * @param fields receives the field of each compiled query
  */
-public record KnnScope(@Nullable Query aliasFilter, long aliasNowMillis, boolean isRepeatable, Set<String> fields) {
+public record KnnScope(
+    @Nullable Query aliasFilter, long aliasNowMillis, boolean isRepeatable, Set<String> fields) {
   public KnnScope(@Nullable Query aliasFilter, long aliasNowMillis, boolean isRepeatable) {
     this(aliasFilter, aliasNowMillis, isRepeatable, new CopyOnWriteArraySet<>());
   }

@@ -32,7 +32,8 @@ final class KnnExecutor {
 
   /** Returns the scope of a search in the index of {@code shard}. */
   static KnnScope createScope(ShardSearchRequest request, Shard shard) {
-    return new KnnScope(shard.filter(), request.getAliasNowMillis(), SnapshotReader.getReader(shard).isLongLived());
+    return new KnnScope(
+        shard.filter(), request.getAliasNowMillis(), SnapshotReader.getReader(shard).isLongLived());
   }
 
   /** Reports the fields of a compiled search, so that they get clusters. */

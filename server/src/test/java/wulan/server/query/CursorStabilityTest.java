@@ -152,6 +152,46 @@ class CursorStabilityTest {
         .isEmpty();
   }
 
+  @Test
+  void appliesAnAliasFilterToNeighborsAtTheCurrentTime() {
+    cluster.sendExpecting(
+        200,
+        "PUT",
+        "/expiring",
+        "{'mappings': {'properties': {'expires': {'type': 'date'}, 'vector': {'type': 'knn_vector', 'dimension': 2}}}, 'aliases': {'active': {'filter': {'range': {'expires': {'gt': 'now'}}}}}}");
+    cluster.sendExpecting(
+        201, "PUT", "/expiring/_doc/expired", "{'expires': '2001-01-01', 'vector': [0, 0]}");
+    cluster.sendExpecting(
+        201, "PUT", "/expiring/_doc/valid", "{'expires': '2999-01-01', 'vector': [1, 0]}");
+    PageCursor oldCursor =
+        new PageCursor(
+            0,
+            PageCursor.Position.START,
+            PageCursor.Position.START,
+            new PageCursor.Origin(1, List.of()));
+
+    JsonNode page =
+        readPage(
+            "/active/_search",
+            "'query': {'knn': {'vector': {'vector': [0, 0], 'k': 100}}}",
+            oldCursor.toToken());
+
+    assertThat(page.findValuesAsText("_id")).containsExactly("valid");
+  }
+
+  @Test
+  void showsAPromotedListingOnceAfterItsPromotionHasEnded() {
+    loadIndex("paid", 2);
+
+    List<String> hits =
+        readAllPages(
+            "/paid/_search",
+            "'sort': ['price', '_id'], 'promote': {'query': {'term': {'seller': 9}}, 'sort': [{'_id': 'desc'}], 'positions': [0, 1]}",
+            _ -> cluster.sendExpecting(200, "POST", "/paid/_update/9", "{'doc': {'seller': 0}}"));
+
+    assertThat(hits).hasSize(LISTING_COUNT).doesNotHaveDuplicates();
+  }
+
   /** Returns {@code /INDEX#ID} for each hit, and passes those of each page to {@code listener}. */
   private static List<String> readAllPages(
       String path, String search, Consumer<List<String>> listener) {

@@ -1,8 +1,13 @@
 package wulan.coordinator.search.context;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import wulan.coordinator.search.protocol.SearchMessages.IndexShards;
 import wulan.coordinator.search.protocol.SearchMessages.OpenContext;
 import wulan.coordinator.search.protocol.SearchMessages.RenewContext;
@@ -51,15 +56,40 @@ final class ReaderLeases {
   private long requiredEndNanos;
   private boolean closed;
 
-  ReaderLeases(Lane lane, SearchTargets targets) {
+  /** The nodes that have responded while the context opens; null once it is open. */
+  private @Nullable Set<SearchPeer> respondingPeers = new LinkedHashSet<>();
+
+  ReaderLeases(Lane lane, long contextId) {
     this.lane = lane;
-    this.contextId = targets.contextId();
+    this.contextId = contextId;
+  }
+
+  /**
+   * Releases the readers of {@code peer} unless the context can use them. A release before the
+   * response could overtake the opening, which is asynchronous on the node.
+   */
+  void recordOpenResponse(SearchPeer peer) {
+    if (respondingPeers != null) {
+      respondingPeers.add(peer);
+    } else if (closed
+        || leasesByPeer.keySet().stream()
+            .noneMatch(
+                leased -> leased.getNode().getAddress().equals(peer.getNode().getAddress()))) {
+      releaseReaders(peer);
+    }
+  }
+
+  /** Keeps the readers that {@code targets} use, and releases those of the other nodes. */
+  void acquireLeases(SearchTargets targets) {
     for (SearchTargets.Shard shard : targets.shards()) {
       SearchPeer peer = targets.contextPeers().get(shard.getOrdinal());
       if (peer != null) {
         leasesByPeer.computeIfAbsent(peer, _ -> new Lease(peer, shard));
       }
     }
+    Set<SearchPeer> peers = requireNonNull(respondingPeers);
+    respondingPeers = null;
+    peers.forEach(this::recordOpenResponse);
   }
 
   /** Keeps the readers for at least {@code keepAliveNanos} from now. */
@@ -71,10 +101,11 @@ final class ReaderLeases {
   /** Releases the readers. Those of a node that misses the message expire. */
   void closeLeases() {
     closed = true;
-    RenewContext message = new RenewContext(contextId, 0);
-    leasesByPeer
-        .keySet()
-        .forEach(peer -> lane.network().sendMessage(peer.getNode().getAddress(), message));
+    leasesByPeer.keySet().forEach(this::releaseReaders);
+  }
+
+  private void releaseReaders(SearchPeer peer) {
+    lane.network().sendMessage(peer.getNode().getAddress(), new RenewContext(contextId, 0));
   }
 
   private void renewLease(Lease lease) {

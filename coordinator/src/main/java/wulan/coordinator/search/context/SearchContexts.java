@@ -91,8 +91,8 @@ public final class SearchContexts {
     /** Holds the size of a scroll's search. */
     MemoryBudget.@Nullable Reservation memory;
 
-    Context(ContextId id, SearchTargets targets, long creationMillis, Lane lane) {
-      this.leases = new ReaderLeases(lane, targets);
+    Context(ContextId id, SearchTargets targets, long creationMillis, ReaderLeases leases) {
+      this.leases = leases;
       this.id = id;
       this.targets = targets;
       this.creationMillis = creationMillis;
@@ -272,8 +272,9 @@ public final class SearchContexts {
             localNodeId,
             Ids.generateId(scheduler.getRandom()),
             ContextId.describeScope(scope, targets));
-    // A hedged or failed request can leave readers on a node that is not used. They expire, whereas
-    // those that are used last until the round has ended and their first renewal has arrived.
+    ReaderLeases leases = new ReaderLeases(lane, id.number());
+    // The readers of a node whose response is lost expire, whereas those that are used last until
+    // the round has ended and their first renewal has arrived.
     OpenContext operation =
         new OpenContext(id.number(), timeoutNanos + ReaderLeases.MIN_GRACE_NANOS);
     openingCount++;
@@ -281,7 +282,12 @@ public final class SearchContexts {
         services,
         new SearchTask(),
         new ScatterRound.Plan(
-            targets, targets.shards(), null, _ -> operation, scheduler.getNanos() + timeoutNanos),
+            targets,
+            targets.shards(),
+            null,
+            _ -> operation,
+            scheduler.getNanos() + timeoutNanos,
+            leases::recordOpenResponse),
         services.memory().createResponseBudget(),
         outcome -> {
           openingCount--;
@@ -297,7 +303,8 @@ public final class SearchContexts {
                   id,
                   targets.withContext(id.number(), peersByOrdinal),
                   scheduler.getWallMillis(),
-                  lane);
+                  leases);
+          leases.acquireLeases(context.targets);
           listener.accept(context, outcome);
         });
   }
@@ -432,7 +439,8 @@ public final class SearchContexts {
     context.targets.checkResultWindow(request.request().body().hits(), false);
     renewContext(context, request.keepAliveNanos());
     ClientSortValues converter =
-        ClientSortValues.createConverter(context.targets, request.request());
+        ClientSortValues.createConverter(
+            context.targets, request.request(), lane.network().getFormatVersion());
     searchContext(
         task,
         context,

@@ -6,6 +6,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.Hit;
 import wulan.api.search.HitComparator;
@@ -14,6 +17,7 @@ import wulan.api.search.SearchAfter;
 import wulan.api.search.SearchResponse;
 import wulan.api.search.SortKey;
 import wulan.coordinator.search.SearchRequest;
+import wulan.coordinator.search.phase.SortWidening.IntegerWidth;
 import wulan.coordinator.search.routing.SearchTargets;
 import wulan.runtime.Callback;
 import wulan.runtime.Json;
@@ -29,12 +33,22 @@ import wulan.state.mapping.Mapping;
  *     The float 4.9 and the double 4.9 differ, so floats are then shown with all their digits
  * @param seqNoBits the bits of the sequence number in a client's {@code _shard_doc}, which stays
  *     below 2^53 for clients whose numbers are doubles
+ * @param widenedKeyIndices the keys that {@link SortWidening} widens. The extreme integer stands
+ *     for a missing value there, as in a search of only integers, so an equal value is shown as a
+ *     string
+ * @param narrowKeyIndices the keys that have only 32-bit integers
  */
-public record ClientSortValues(List<SortKey> sort, boolean hasMixedTypes, int seqNoBits) {
+public record ClientSortValues(
+    List<SortKey> sort,
+    boolean hasMixedTypes,
+    int seqNoBits,
+    Set<Integer> widenedKeyIndices,
+    Set<Integer> narrowKeyIndices) {
   private static final int DOUBLE_PRECISION_BITS = 53;
   private static final int HIT_SEQ_NO_BITS = SortKey.ShardDoc.SEQ_NO_BITS;
 
-  public static ClientSortValues createConverter(SearchTargets targets, SearchRequest request) {
+  public static ClientSortValues createConverter(
+      SearchTargets targets, SearchRequest request, int formatVersion) {
     List<SortKey> sort = request.body().hits().sort();
     boolean hasMixedTypes = false;
     int seqNoBits = HIT_SEQ_NO_BITS;
@@ -46,7 +60,38 @@ public record ClientSortValues(List<SortKey> sort, boolean hasMixedTypes, int se
         seqNoBits = Math.min(HIT_SEQ_NO_BITS, DOUBLE_PRECISION_BITS - ordinalBits);
       }
     }
-    return new ClientSortValues(sort, hasMixedTypes, seqNoBits);
+    boolean convertsWidths =
+        (targets.indices().size() > 1 || request.body().searchAfter() != null)
+            && SortWidening.isEnabled(request.body(), formatVersion);
+    return new ClientSortValues(
+        sort,
+        hasMixedTypes,
+        seqNoBits,
+        convertsWidths ? findKeyIndices(sort, targets, IntegerWidth.WIDENED) : Set.of(),
+        convertsWidths ? findKeyIndices(sort, targets, IntegerWidth.NARROW) : Set.of());
+  }
+
+  private static Set<Integer> findKeyIndices(
+      List<SortKey> sort, SearchTargets targets, IntegerWidth width) {
+    return IntStream.range(0, sort.size())
+        .filter(
+            i ->
+                HitComparator.findMissingLong(sort.get(i)) != null
+                    && SortWidening.computeWidth(sort.get(i), targets.indices()) == width)
+        .boxed()
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
+  private static boolean equalsAsDouble(@Nullable Object value, @Nullable Long extreme) {
+    return value instanceof Number number
+        && extreme != null
+        && number.doubleValue() == extreme.doubleValue();
+  }
+
+  /** Returns whether a client could mistake {@code value} for a missing integer. */
+  private boolean equalsMissingInteger(int keyIndex, @Nullable Object value) {
+    return widenedKeyIndices.contains(keyIndex)
+        && equalsAsDouble(value, SortWidening.findMissingInteger(sort.get(keyIndex)));
   }
 
   private static long countNumericTypes(SearchTargets targets, SortKey key) {
@@ -86,7 +131,7 @@ public record ClientSortValues(List<SortKey> sort, boolean hasMixedTypes, int se
   /** Returns {@code request} with its {@code search_after} in the terms of hits. */
   public SearchRequest convertRequest(SearchRequest request) {
     SearchAfter after = request.body().searchAfter();
-    if (after == null || isIdentity()) {
+    if (after == null || (isIdentity() && narrowKeyIndices.isEmpty())) {
       return request;
     }
     List<@Nullable Object> values = new ArrayList<>(after.sortValues());
@@ -96,6 +141,11 @@ public record ClientSortValues(List<SortKey> sort, boolean hasMixedTypes, int se
           && String.valueOf(values.get(i)).matches("\\d{1,16}")) {
         long value = Long.parseLong(String.valueOf(values.get(i)));
         values.set(i, shiftOrdinal(value, seqNoBits, HIT_SEQ_NO_BITS));
+      } else if (equalsMissingInteger(i, values.get(i))) {
+        values.set(i, HitComparator.findMissingLong(sort.get(i)));
+      } else if (narrowKeyIndices.contains(i)
+          && equalsAsDouble(values.get(i), HitComparator.findMissingLong(sort.get(i)))) {
+        values.set(i, SortWidening.findMissingInteger(sort.get(i)));
       } else if (missingLong != null
           && values.get(i) instanceof Double value
           && value.doubleValue() == missingLong.doubleValue()) {
@@ -123,7 +173,7 @@ public record ClientSortValues(List<SortKey> sort, boolean hasMixedTypes, int se
   }
 
   private boolean isIdentity() {
-    return !hasMixedTypes && seqNoBits == HIT_SEQ_NO_BITS;
+    return !hasMixedTypes && seqNoBits == HIT_SEQ_NO_BITS && widenedKeyIndices.isEmpty();
   }
 
   private Hit convertHit(Hit hit) {
@@ -131,6 +181,8 @@ public record ClientSortValues(List<SortKey> sort, boolean hasMixedTypes, int se
     for (int i = 0; i < values.size(); i++) {
       if (sort.get(i) instanceof SortKey.ShardDoc && values.get(i) instanceof Long value) {
         values.set(i, shiftOrdinal(value, HIT_SEQ_NO_BITS, seqNoBits));
+      } else if (equalsMissingInteger(i, values.get(i))) {
+        values.set(i, String.valueOf(SortWidening.findMissingInteger(sort.get(i))));
       } else if (hasMixedTypes
           && !(sort.get(i) instanceof SortKey.Score)
           && values.get(i) instanceof Float value) {
@@ -141,7 +193,7 @@ public record ClientSortValues(List<SortKey> sort, boolean hasMixedTypes, int se
   }
 
   /** A hit that is also sorted by an IP address has all its sort values in its content. */
-  private static Hit replaceFormattedNumbers(Hit hit) {
+  private Hit replaceFormattedNumbers(Hit hit) {
     HitContent content = hit.content();
     JsonNode extras = content == null ? null : content.extras();
     if (content == null || extras == null || !extras.has("sort")) {
@@ -150,8 +202,8 @@ public record ClientSortValues(List<SortKey> sort, boolean hasMixedTypes, int se
     ObjectNode newExtras = extras.deepCopy();
     ArrayNode formattedValues = newExtras.withArrayProperty("sort");
     for (int i = 0; i < formattedValues.size(); i++) {
-      if (hit.sortValues().get(i) instanceof Number number) {
-        formattedValues.set(i, Json.MAPPER.<JsonNode>valueToTree(number));
+      if (hit.sortValues().get(i) instanceof Number || widenedKeyIndices.contains(i)) {
+        formattedValues.set(i, Json.MAPPER.<JsonNode>valueToTree(hit.sortValues().get(i)));
       }
     }
     return hit.withContent(content.withExtras(newExtras));

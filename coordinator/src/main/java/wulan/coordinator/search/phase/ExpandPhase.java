@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import wulan.api.query.MatchOptions;
 import wulan.api.query.Query;
 import wulan.api.search.Collapse;
 import wulan.api.search.Hit;
@@ -17,6 +19,8 @@ import wulan.coordinator.search.SearchFailures;
 import wulan.runtime.Callback;
 import wulan.runtime.WulanException;
 import wulan.runtime.memory.ResponseBudget;
+import wulan.state.mapping.FieldMapping;
+import wulan.state.mapping.FieldType;
 
 /**
  * Searches the inner hits of each collapsed hit, a few groups at a time. After a timeout, the
@@ -28,6 +32,10 @@ final class ExpandPhase implements SearchPhase {
 
   /** A map entry with a result that has no hits. */
   private static final long BYTES_PER_GROUP = 100;
+
+  private static final MatchOptions LENIENT_OPTIONS =
+      new MatchOptions(
+          false, null, null, null, 0, MatchOptions.DEFAULT_MAX_EXPANSIONS, true, false, false);
 
   private final SearchAttempt attempt;
   private final Collapse collapse;
@@ -87,7 +95,7 @@ final class ExpandPhase implements SearchPhase {
     Object key = hit.collapseKey();
     Query filter =
         key != null
-            ? new Query.Term(collapse.field(), key, false)
+            ? createKeyFilter(key)
             : new Query.Bool(
                 List.of(), List.of(), List.of(), List.of(new Query.Exists(collapse.field())), null);
     SearchExecution.executeSubsearch(
@@ -100,6 +108,23 @@ final class ExpandPhase implements SearchPhase {
             response ->
                 runUnlessTimedOut(() -> addGroup(hitIndex, request.getKey(), response.hits())),
             failure -> runUnlessTimedOut(() -> handleFailure(failure))));
+  }
+
+  /**
+   * A number from one index can be beyond the range of another's type, and matches nothing there.
+   */
+  private Query createKeyFilter(Object key) {
+    List<FieldType> types =
+        attempt.targets.indices().stream()
+            .map(index -> ClientSortValues.findField(index.metadata().mapping(), collapse.field()))
+            .filter(Objects::nonNull)
+            .map(FieldMapping::type)
+            .distinct()
+            .toList();
+    return types.size() > 1 && types.stream().allMatch(FieldType::isNumeric)
+        ? new Query.Match(
+            collapse.field(), key.toString(), Query.MatchType.BOOLEAN, LENIENT_OPTIONS)
+        : new Query.Term(collapse.field(), key, false);
   }
 
   /**

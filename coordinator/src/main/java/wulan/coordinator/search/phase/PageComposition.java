@@ -65,7 +65,9 @@ final class PageComposition {
     Composition composition =
         SearchPipelines.resolvePipeline(state, attempt.targets, requireNonNull(body.composition()));
     PageCursor cursor = composition.cursor();
-    if (cursor != null && Feature.CURSOR_ORIGINS.isEnabled(state.formatVersion())) {
+    if (cursor != null
+        && !cursor.isFromEarlierFormat()
+        && Feature.CURSOR_ORIGINS.isEnabled(state.formatVersion())) {
       composition = composition.withCursor(bindCursor(cursor));
     }
     for (SearchTargets.Index index : attempt.targets.indices()) {

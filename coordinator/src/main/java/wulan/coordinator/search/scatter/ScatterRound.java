@@ -54,13 +54,24 @@ public final class ScatterRound {
    *
    * @param shards a subset of the shards of {@code targets}, in ascending ordinal order
    * @param deadlineNanos the time at which the shards without a result fail
+   * @param responseListener receives the sender of each response, also of an unused or a late one
    */
   public record Plan(
       SearchTargets targets,
       List<SearchTargets.Shard> shards,
       CopyChooser.@Nullable PeerHint hint,
       OperationFactory operationFactory,
-      long deadlineNanos) {}
+      long deadlineNanos,
+      Consumer<SearchPeer> responseListener) {
+    public Plan(
+        SearchTargets targets,
+        List<SearchTargets.Shard> shards,
+        CopyChooser.@Nullable PeerHint hint,
+        OperationFactory operationFactory,
+        long deadlineNanos) {
+      this(targets, shards, hint, operationFactory, deadlineNanos, _ -> {});
+    }
+  }
 
   private final SearchServices services;
   private final Scheduler scheduler;
@@ -322,6 +333,7 @@ public final class ScatterRound {
     long delayNanos = latencyNanos - response.serviceNanos();
     attempt.peer.recordResponse(response, delayNanos, nowNanos);
     services.latencyListener().accept(latencyNanos);
+    plan.responseListener().accept(attempt.peer);
     if (!completed) {
       services.hedgePolicy().recordLatency(latencyNanos);
       maxQueueNanos = Math.max(maxQueueNanos, response.queueNanos());

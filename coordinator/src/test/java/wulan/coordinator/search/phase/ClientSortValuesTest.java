@@ -58,7 +58,7 @@ class ClientSortValuesTest {
             new HitsRequest(
                 0, 1, List.of(new SortKey.ShardDoc(false)), false, FetchOptions.DEFAULT));
     SearchRequest request = SearchRequest.createRequest(List.of(), body);
-    ClientSortValues converter = ClientSortValues.createConverter(targets, request);
+    ClientSortValues converter = ClientSortValues.createConverter(targets, request, 5);
     long hitValue = ((long) (shardCount - 1) << SortKey.ShardDoc.SEQ_NO_BITS) + 1_000_000_001;
     Hits hits =
         new Hits(1, 1, List.of(new Hit(shardCount - 1, 0, 0, 1, List.of(hitValue), null, null)));
