@@ -52,6 +52,9 @@ public final class FrameFile<T> {
   private final int reservedBytes;
   private @Nullable DiskFile file;
   private long size;
+  private boolean mirroringEnabled;
+
+  /** The layout of the current file. */
   private boolean mirrored;
 
   /**
@@ -103,6 +106,7 @@ public final class FrameFile<T> {
     }
     disk.syncDirectory();
     boolean isMirrored = isMirrored(stored);
+    mirrored = isMirrored;
     int layoutVersion = isMirrored ? LAYOUT_VERSION : readInt(stored, 0);
     // The marker of the data directory has already refused the layouts of later releases.
     if (layoutVersion != 1 && layoutVersion != LAYOUT_VERSION) {
@@ -184,9 +188,14 @@ public final class FrameFile<T> {
     return null;
   }
 
-  /** Selects the layout that survives one bad sector. The next write must be a rewrite. */
+  /** Selects the layout that survives one bad sector for the first rewrite that has its space. */
   void enableMirroring() {
-    mirrored = true;
+    mirroringEnabled = true;
+  }
+
+  /** Returns whether mirroring is enabled, and still needs a rewrite. */
+  boolean isMirroringPending() {
+    return mirroringEnabled && !mirrored;
   }
 
   /**
@@ -194,31 +203,60 @@ public final class FrameFile<T> {
    * only {@code record}. It is durable on return.
    */
   public void writeRecord(T record, boolean rewrite) throws IOException {
+    byte[] payload = codec.encodeVersioned(record, formatVersion.getAsInt());
     if (rewrite) {
-      rewriteFile(record);
+      rewriteFile(payload);
     } else {
-      size = writeFrame(requireNonNull(file), size, record);
+      size = writeFrame(requireNonNull(file), size, payload);
     }
     if (allocatedBytes < size + (size + reservedBytes) / 2) {
       reserveSpace();
     }
   }
 
-  private void rewriteFile(T record) throws IOException {
+  private void rewriteFile(byte[] payload) throws IOException {
     if (file != null) {
       file.close();
     }
+    mirrored =
+        mirroringEnabled
+            && (mirrored
+                || reserveMirrorSpace(Integer.BYTES + FRAME_HEADER_BYTES + payload.length));
     try (DiskFile temporaryFile = disk.openFile(getTemporaryName())) {
       // It can have the frames of an earlier file, which must not follow the new one.
       writeZeros(temporaryFile, 0, temporaryFile.getSize());
       DiskFile content = wrapFile(temporaryFile, mirrored);
       int layoutVersion = mirrored ? MIRRORED_LAYOUT_VERSION : LAYOUT_VERSION;
       content.writeBytes(0, ByteBuffer.allocate(Integer.BYTES).putInt(0, layoutVersion));
-      size = writeFrame(content, Integer.BYTES, record);
+      size = writeFrame(content, Integer.BYTES, payload);
     }
     disk.exchangeFiles(getTemporaryName(), name);
     file = wrapFile(disk.openFile(name), mirrored);
     allocatedBytes = 0;
+  }
+
+  /**
+   * Extends the file and the temporary file to their reserved length in the mirrored layout for
+   * {@code contentBytes}, and returns whether the disk had that space.
+   */
+  private boolean reserveMirrorSpace(long contentBytes) throws IOException {
+    long length = 2 * Math.ceilDiv(2 * contentBytes + reservedBytes, BLOCK_BYTES) * BLOCK_BYTES;
+    for (String fileName :
+        disk.listFiles().contains(name)
+            ? List.of(getTemporaryName(), name)
+            : List.of(getTemporaryName())) {
+      try (DiskFile target = disk.openFile(fileName)) {
+        writeZeros(target, target.getSize(), length);
+      } catch (IOException exception) {
+        LOGGER.warn(
+            "cannot reserve {} bytes to mirror the file {}: {}",
+            length,
+            name,
+            exception.toString());
+        return false;
+      }
+    }
+    return true;
   }
 
   /** A failure is not an error, and the next write tries again. */
@@ -247,8 +285,8 @@ public final class FrameFile<T> {
   }
 
   /** Writes and fsyncs a frame at {@code position}, and returns its end. */
-  private long writeFrame(DiskFile destination, long position, T record) throws IOException {
-    byte[] payload = codec.encodeVersioned(record, formatVersion.getAsInt());
+  private static long writeFrame(DiskFile destination, long position, byte[] payload)
+      throws IOException {
     ByteBuffer frame = ByteBuffer.allocate(FRAME_HEADER_BYTES + payload.length);
     frame.putInt(payload.length).putInt(computeChecksum(ByteBuffer.wrap(payload)));
     frame.putInt(computeChecksum(frame.slice(0, 8))).put(payload).flip();

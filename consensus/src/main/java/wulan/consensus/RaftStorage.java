@@ -56,7 +56,6 @@ final class RaftStorage {
 
   private boolean dirty;
   private boolean rewriteNeeded = true;
-  private boolean mirrored;
   private boolean writing;
   private long writeStartNanos;
   private List<Runnable> currentWaiters = new ArrayList<>();
@@ -241,12 +240,10 @@ final class RaftStorage {
     writeStartNanos = scheduler.getNanos();
     currentWaiters = nextWaiters;
     nextWaiters = new ArrayList<>();
-    if (!mirrored && Feature.LOG_REDUNDANCY.isEnabled(runtime.getFormat().getVersion())) {
-      mirrored = true;
-      rewriteNeeded = true;
+    if (Feature.LOG_REDUNDANCY.isEnabled(runtime.getFormat().getVersion())) {
       file.enableMirroring();
     }
-    boolean rewrite = rewriteNeeded;
+    boolean rewrite = rewriteNeeded || file.isMirroringPending();
     rewriteNeeded = false;
     LogRecord record = createRecord(rewrite);
     writtenIndex = log.getLastIndex();

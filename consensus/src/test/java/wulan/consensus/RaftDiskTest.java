@@ -100,6 +100,38 @@ class RaftDiskTest {
   }
 
   @Test
+  void logIsMirroredOnlyOnceTheDiskHasSpaceForBothCopies() throws IOException {
+    Simulation simulation = new Simulation(1);
+    SimulatedMachine machine = simulation.addMachine("voter");
+    NodeRuntime runtime = machine.startProcess();
+    RaftStorage storage = new RaftStorage(runtime, () -> {});
+    storage.putEntry(new LogEntry(1, 1, null, new byte[500_000]));
+    simulation.runUntil(storage::isDurable, RaftGroup.TIMEOUT_NANOS);
+    storage.putEntry(new LogEntry(1, 2, null, new byte[150_000]));
+    simulation.runUntil(storage::isDurable, RaftGroup.TIMEOUT_NANOS);
+    machine.getDisk().setFull(true);
+    runtime.getFormat().raiseVersion(1, FormatVersions.getLatest());
+
+    for (int index = 3; index <= 6; index++) {
+      machine.getDisk().setFull(index < 6);
+      storage.putEntry(new LogEntry(1, index, null, new byte[100]));
+      simulation.runFor(Nanos.ofSeconds(1));
+      assertThat(machine.getHaltReason()).isNull();
+      assertThat(storage.getDurableIndex()).isEqualTo(index);
+      if (index == 3) {
+        machine.killProcess();
+        storage = new RaftStorage(machine.startProcess(), () -> {});
+      }
+    }
+
+    machine.killProcess();
+    SimulatedDisk.corruptByte(
+        machine.getDisk().getRoot().openDirectory("raft").openFile("log"), 20);
+    assertThat(new RaftStorage(machine.startProcess(), () -> {}).getLog().getLastIndex())
+        .isEqualTo(6);
+  }
+
+  @Test
   void soleVoterRestartsAndCommitsOnADiskThatStaysFull() {
     RaftGroup group = new RaftGroup(1, 1, 0);
     group.commitEntry("before");
