@@ -8,7 +8,9 @@ import java.util.Set;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.CollectionStatistics;
+import org.apache.lucene.search.Explanation;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryVisitor;
@@ -34,6 +36,8 @@ import wulan.runtime.WulanException;
 sealed class StatisticsSearcher extends IndexSearcher
     implements ColumnQuery.Evaluator, BlendedTerm.StatisticsSource, KnnQuery.Evaluator
     permits SharedSearcher {
+  private static final ScopedValue<Boolean> IS_EXPLAINING = ScopedValue.newInstance();
+
   private final IndexSchema schema;
   private final @Nullable ScoreStatistics globalStatistics;
   private @Nullable ScoreStatistics recordedStatistics;
@@ -95,6 +99,17 @@ sealed class StatisticsSearcher extends IndexSearcher
       throw WulanException.createIllegalArgument("[knn] is not supported in this context");
     }
     return KnnExecutor.searchShard(query, snapshot, schema);
+  }
+
+  @Override
+  public Explanation explain(Query query, int doc) throws IOException {
+    return ScopedValue.where(IS_EXPLAINING, true).call(() -> super.explain(query, doc));
+  }
+
+  @Override
+  public Weight createWeight(Query query, ScoreMode scoreMode, float boost) throws IOException {
+    Weight weight = super.createWeight(query, scoreMode, boost);
+    return query instanceof BooleanQuery && IS_EXPLAINING.isBound() ? new GuardedBooleanWeight(weight) : weight;
   }
 
   @Override

@@ -48,7 +48,7 @@ final class BulkHandler implements RestHandler {
     defaults.index = request.getString("index");
     defaults.readParameters(request, PARAMETER_NAMES);
     defaults.sourceFilter = SourceParameters.parseSourceFilter(request);
-    WriteOptions options = WriteParameters.parseOptions(request);
+    WriteOptions options = WriteParameters.parseRemainingOptions(request);
     if (request.getBody().length == 0) {
       throw new WulanException(400, "parse_exception", "request body is required");
     }

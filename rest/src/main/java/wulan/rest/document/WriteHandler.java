@@ -57,7 +57,7 @@ final class WriteHandler implements RestHandler {
       throw new WulanException(400, "parse_exception", "request body is required");
     }
     List<DocumentWrite> writes = List.of(spec.toWrite(body));
-    WriteOptions options = WriteParameters.parseOptions(request);
+    WriteOptions options = WriteParameters.parseRemainingOptions(request);
     return callback ->
         coordinator.writeDocuments(
             writes,

@@ -71,6 +71,7 @@ final class HttpExchange {
   private final @Nullable SocketAddress clientAddress;
   private final long startNanos;
   private Map<String, String> parameters = Map.of();
+  private long leaseWaitNanos;
   private String path = "";
   private String firstIndex = "";
   private String auditDetail = "";
@@ -193,13 +194,18 @@ final class HttpExchange {
     if (gate == null || gate.isOpen()) {
       start.run();
     } else {
+      long waitStartNanos = System.nanoTime();
+      Runnable resume = () -> {
+        leaseWaitNanos = System.nanoTime() - waitStartNanos;
+        start.run();
+      };
       runGuarded(
           callback,
           () ->
               gate.awaitLease(
                   parameters,
                   server.dataLoop(),
-                  callback.onResult(_ -> connectionLoop.execute(start))));
+                  callback.onResult(_ -> connectionLoop.execute(resume))));
     }
   }
 
@@ -337,7 +343,8 @@ final class HttpExchange {
         new RestRequest(
                 request.method().name(), path, parameters, content, authorizer, () -> cancelled)
             .withOpaqueId(request.headers().get(OPAQUE_ID, ""))
-            .withHeapReserver(body::reserveHeap);
+            .withLeaseWaitNanos(leaseWaitNanos)
+.withHeapReserver(body::reserveHeap);
     format = ResponseFormat.parseFormat(restRequest);
     RestHandler.Action action = handler.prepareAction(restRequest);
     restRequest.checkFullyRead();

@@ -34,6 +34,7 @@ public final class RestRequest {
   private @Nullable String firstIndex;
   private String auditDetail = "";
   private String opaqueId = "";
+  private long leaseWaitNanos;
   private LongConsumer heapReserver = _ -> {};
 
   public RestRequest(
@@ -102,6 +103,16 @@ public final class RestRequest {
 
   public RestRequest withOpaqueId(String id) {
     opaqueId = id;
+    return this;
+  }
+
+  /** Returns how long the {@link LeaseGate} has delayed this request. */
+  public long getLeaseWaitNanos() {
+    return leaseWaitNanos;
+  }
+
+  public RestRequest withLeaseWaitNanos(long nanos) {
+    leaseWaitNanos = nanos;
     return this;
   }
 
