@@ -6,8 +6,8 @@
 
 **Cause.** `SearchBodyParser.checkCollapsedPaging` required a single key.
 
-**Fix.** Any sort that starts with the collapse field is accepted, and its page is composed as for a sort by score.
+**Fix.** The first fix accepted any sort that starts with the collapse field. It was undone, because the conformance suite requires the 400 that OpenSearch returns. The manual was wrong: it now says that the collapse field must be the only key. A `cursor` pages such a sort.
 
 **Cost.** None.
 
-**Test.** `ResultPageApiTest.continuesACollapsedSearchAfterItsFieldAndAUniqueKey`.
+**Test.** `ResultPageApiTest.refusesACollapsedSearchAfterItsFieldAndAFurtherKey`.

@@ -258,7 +258,7 @@ public final class SearchBodyParser {
         && body.searchAfter() != null
         && !sort.isEmpty()
         && sort.getFirst() instanceof SortKey.Field key
-        && !key.field().equals(body.collapse().field())) {
+        && !(sort.size() == 1 && key.field().equals(body.collapse().field()))) {
       throw createShardsFailure(
           "collapse field and sort field must be the same when use `collapse` in conjunction with `search_after`; sort by [_score], or page with [cursor]");
     }

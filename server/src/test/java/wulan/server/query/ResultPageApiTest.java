@@ -132,10 +132,10 @@ class ResultPageApiTest {
   }
 
   @Test
-  void continuesACollapsedSearchAfterItsFieldAndAUniqueKey() {
+  void refusesACollapsedSearchAfterItsFieldAndAFurtherKey() {
     String body =
         "{'size': 2, 'collapse': {'field': 'seller'}, 'sort': ['seller', 'price'], 'search_after': [1, 3]}";
-    assertThat(listIds(sendSearch("/listings/_search", body))).containsExactly("6", "9");
+    assertThat(cluster.sendExpecting(400, "POST", "/listings/_search", body).toString()).contains("collapse field and sort field must be the same");
   }
 
   @Test
