@@ -109,7 +109,9 @@ sealed class StatisticsSearcher extends IndexSearcher
   @Override
   public Weight createWeight(Query query, ScoreMode scoreMode, float boost) throws IOException {
     Weight weight = super.createWeight(query, scoreMode, boost);
-    return query instanceof BooleanQuery && IS_EXPLAINING.isBound() ? new GuardedBooleanWeight(weight) : weight;
+    return query instanceof BooleanQuery && IS_EXPLAINING.isBound()
+        ? new GuardedBooleanWeight(weight)
+        : weight;
   }
 
   @Override

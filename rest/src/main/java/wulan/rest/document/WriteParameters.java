@@ -27,12 +27,17 @@ public final class WriteParameters {
         parseRequiredCopyCount(request));
   }
 
-  /** As {@link #parseOptions}, with the part of the timeout that the wait for the lease has left. */
+  /**
+   * As {@link #parseOptions}, with the part of the timeout that the wait for the lease has left.
+   */
   static WriteOptions parseRemainingOptions(RestRequest request) {
     WriteOptions options = parseOptions(request);
     return request.getLeaseWaitNanos() == 0
         ? options
-        : new WriteOptions(Math.max(0, options.timeoutNanos() - request.getLeaseWaitNanos()), options.refresh(), options.requiredCopyCount());
+        : new WriteOptions(
+            Math.max(0, options.timeoutNanos() - request.getLeaseWaitNanos()),
+            options.refresh(),
+            options.requiredCopyCount());
   }
 
   private static int parseRequiredCopyCount(RestRequest request) {

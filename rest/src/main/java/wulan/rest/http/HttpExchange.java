@@ -195,10 +195,11 @@ final class HttpExchange {
       start.run();
     } else {
       long waitStartNanos = System.nanoTime();
-      Runnable resume = () -> {
-        leaseWaitNanos = System.nanoTime() - waitStartNanos;
-        start.run();
-      };
+      Runnable resume =
+          () -> {
+            leaseWaitNanos = System.nanoTime() - waitStartNanos;
+            start.run();
+          };
       runGuarded(
           callback,
           () ->
@@ -344,7 +345,7 @@ final class HttpExchange {
                 request.method().name(), path, parameters, content, authorizer, () -> cancelled)
             .withOpaqueId(request.headers().get(OPAQUE_ID, ""))
             .withLeaseWaitNanos(leaseWaitNanos)
-.withHeapReserver(body::reserveHeap);
+            .withHeapReserver(body::reserveHeap);
     format = ResponseFormat.parseFormat(restRequest);
     RestHandler.Action action = handler.prepareAction(restRequest);
     restRequest.checkFullyRead();

@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.SourceFilter;
 import wulan.api.search.HitContent;
@@ -20,6 +22,7 @@ import wulan.rest.document.SourceParameters;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;
+import wulan.runtime.Callback;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
 
@@ -63,37 +66,58 @@ record ExplainHandler(SearchCoordinator coordinator, DocumentLookups lookups)
     SearchRequest clauseSearch =
         QueryRequest.createSearch(request, createClauseBody(idFilter, clauses, returnsSource));
 
-    return callback ->
-        coordinator.executeSearch(
-            clauseSearch,
-            request::isCancelled,
-            callback.onResult(
-                response -> {
-                  HitContent hit = findHit(response);
-                  ObjectNode json = Json.createObject();
-                  json.put("_index", hit == null ? index : hit.index()).put("_id", id);
-                  json.put("matched", false);
-                  if (hit == null) {
-                    callback.onSuccess(RestResponse.ofJson(404, json));
-                    return;
-                  }
-                  Set<String> matchedNames = listMatchedNames(hit);
-                  json.set("explanation", explainMismatch(clauses, matchedNames));
-                  if (returnsSource) {
-                    byte[] source =
-                        requireNonNull(sourceFilter).filterSource(requireNonNull(hit.source()));
-                    json.putObject("get").put("found", true).set("_source", Json.parseJson(source));
-                  }
-                  if (!matchedNames.contains(NAME_PREFIX + 0)) {
-                    callback.onSuccess(RestResponse.ofJson(200, json));
-                    return;
-                  }
-                  coordinator.executeSearch(
-                      scoreSearch,
-                      request::isCancelled,
-                      callback.onResult(
-                          scored -> callback.onSuccess(addScore(json, findHit(scored)))));
-                }));
+    List<Clause> wholeQuery = clauses.subList(0, 1);
+    SearchRequest wholeSearch =
+        clauses.size() == 1
+            ? clauseSearch
+            : QueryRequest.createSearch(
+                request, createClauseBody(idFilter, wholeQuery, returnsSource));
+
+    return callback -> {
+      BiConsumer<List<Clause>, SearchResponse> respond =
+          (searchedClauses, response) -> {
+            HitContent hit = findHit(response);
+            ObjectNode json = Json.createObject();
+            json.put("_index", hit == null ? index : hit.index()).put("_id", id);
+            json.put("matched", false);
+            if (hit == null) {
+              callback.onSuccess(RestResponse.ofJson(404, json));
+              return;
+            }
+            Set<String> matchedNames = listMatchedNames(hit);
+            json.set("explanation", explainMismatch(searchedClauses, matchedNames));
+            if (returnsSource) {
+              byte[] source =
+                  requireNonNull(sourceFilter).filterSource(requireNonNull(hit.source()));
+              json.putObject("get").put("found", true).set("_source", Json.parseJson(source));
+            }
+            if (!matchedNames.contains(NAME_PREFIX + 0)) {
+              callback.onSuccess(RestResponse.ofJson(200, json));
+              return;
+            }
+            coordinator.executeSearch(
+                scoreSearch,
+                request::isCancelled,
+                callback.onResult(scored -> callback.onSuccess(addScore(json, findHit(scored)))));
+          };
+      Consumer<WulanException> retryWholeQuery =
+          failure -> {
+            // A clause alone can fail on the document, which another clause excludes.
+            if (clauses.size() > 1 && failure.getKind().isRequestError()) {
+              coordinator.executeSearch(
+                  wholeSearch,
+                  request::isCancelled,
+                  callback.onResult(response -> respond.accept(wholeQuery, response)));
+            } else {
+              callback.onFailure(failure);
+            }
+          };
+      coordinator.executeSearch(
+          clauseSearch,
+          request::isCancelled,
+          Callback.createCallback(
+              response -> respond.accept(clauses, response), retryWholeQuery::accept));
+    };
   }
 
   /** Adds the required and the prohibited clauses of {@code query}, if it is a {@code bool}. */

@@ -14,9 +14,16 @@ class WriteParametersTest {
   @CsvSource({"0, 10", "7, 3", "11, 0"})
   void deductsTheWaitForTheLeaseFromTheTimeout(long waitSeconds, long expectedSeconds) {
     RestRequest request =
-        new RestRequest("POST", "/_bulk", Map.of("timeout", "10s"), new byte[0], Authorizer.UNRESTRICTED, () -> false)
+        new RestRequest(
+                "POST",
+                "/_bulk",
+                Map.of("timeout", "10s"),
+                new byte[0],
+                Authorizer.UNRESTRICTED,
+                () -> false)
             .withLeaseWaitNanos(Nanos.ofSeconds(waitSeconds));
 
-    assertThat(WriteParameters.parseRemainingOptions(request).timeoutNanos()).isEqualTo(Nanos.ofSeconds(expectedSeconds));
+    assertThat(WriteParameters.parseRemainingOptions(request).timeoutNanos())
+        .isEqualTo(Nanos.ofSeconds(expectedSeconds));
   }
 }

@@ -135,7 +135,8 @@ class ResultPageApiTest {
   void refusesACollapsedSearchAfterItsFieldAndAFurtherKey() {
     String body =
         "{'size': 2, 'collapse': {'field': 'seller'}, 'sort': ['seller', 'price'], 'search_after': [1, 3]}";
-    assertThat(cluster.sendExpecting(400, "POST", "/listings/_search", body).toString()).contains("collapse field and sort field must be the same");
+    assertThat(cluster.sendExpecting(400, "POST", "/listings/_search", body).toString())
+        .contains("collapse field and sort field must be the same");
   }
 
   @Test
