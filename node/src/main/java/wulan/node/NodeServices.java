@@ -140,6 +140,7 @@ public final class NodeServices {
           .rpc()
           .setRelayCandidates(new RelayCandidates(view, dependencies.localNode.getId()));
     }
+    view.addListener(new PeerRegistrar(runtime.getLane(Lane.Kind.DATA).network()));
     WalMarkStore.registerHandlers(runtime, view);
     WalMarkReader.startReading(runtime, view, masterClient);
     snapshots = new SnapshotService(runtime, masterClient, dependencies.repositories);

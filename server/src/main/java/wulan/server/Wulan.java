@@ -5,6 +5,7 @@ import java.io.PrintWriter;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.security.Security;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import picocli.CommandLine;
@@ -42,9 +43,12 @@ public final class Wulan {
   private static final Logger LUCENE_VECTORIZATION_LOG =
       Logger.getLogger("org.apache.lucene.internal.vectorization.VectorizationProvider");
 
+  private static final String ADDRESS_CACHE_SECONDS = "2";
+
   private Wulan() {}
 
   public static void main(String[] arguments) {
+    shortenAddressCache();
     LUCENE_VECTORIZATION_LOG.setLevel(Level.SEVERE);
     int status = CommandLine.ExitCode.SOFTWARE;
     try {
@@ -55,6 +59,15 @@ public final class Wulan {
     } finally {
       System.exit(status);
     }
+  }
+
+  /**
+   * The JVM caches a lookup for 30 s and a failed one for 10 s, which delays the join of a node that
+   * restarts at another IP address. It reads these properties once, before its first lookup.
+   */
+  private static void shortenAddressCache() {
+    Security.setProperty("networkaddress.cache.ttl", ADDRESS_CACHE_SECONDS);
+    Security.setProperty("networkaddress.cache.negative.ttl", ADDRESS_CACHE_SECONDS);
   }
 
   public static CommandLine createCommandLine() {

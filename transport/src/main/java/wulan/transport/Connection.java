@@ -59,6 +59,9 @@ final class Connection extends ByteToMessageDecoder {
 
   private static final long HANDSHAKE_TIMEOUT_NANOS = Nanos.ofSeconds(30);
 
+  /** The lifetime of a connection to a host name that no node is known to have declared. */
+  private static final long ALIAS_LIFETIME_NANOS = Nanos.ofSeconds(5);
+
   /** The length of the frame after which its sender writes nothing more to the connection. */
   private static final int END_FRAME_LENGTH = 0;
 
@@ -72,6 +75,10 @@ final class Connection extends ByteToMessageDecoder {
   private @Nullable NodeIdentity peer;
   private @Nullable Channel channel;
   private @Nullable ChunkFrame incomingChunk;
+
+  /** Set while the peer at a host name is unchecked. Nothing is written to the channel meanwhile. */
+  private boolean awaitsIdentity;
+
   private boolean flushScheduled;
   private boolean oldVersionRefused;
   private int idleSweepCount;
@@ -82,6 +89,7 @@ final class Connection extends ByteToMessageDecoder {
   Connection(LaneNetwork network, @Nullable NodeAddress destination) {
     this.network = network;
     this.address = destination;
+    awaitsIdentity = destination != null && network.resolver.needsLookup(destination);
     byte[] identity = IDENTITY_CODEC.encodeValue(network.identity);
     pending.writeFixedInt(identity.length);
     pending.writeRawBytes(identity, 0, identity.length);
@@ -115,14 +123,14 @@ final class Connection extends ByteToMessageDecoder {
       close();
       return;
     }
-    if (channel != null && message instanceof Rpc.Reply(long callId, ByteChunk chunk, _)) {
+    if (channel != null && !awaitsIdentity && message instanceof Rpc.Reply(long callId, ByteChunk chunk, _)) {
       flushMessages();
       network.countSentBytes(ChunkFrame.HEADER_BYTES + chunk.getLength());
       ChunkFrame.writeFrame(channel, callId, chunk);
       return;
     }
     BinaryWriter sharedWriter = network.sharedWriter;
-    if (sharedWriter != null && channel != null) {
+    if (sharedWriter != null && channel != null && !awaitsIdentity) {
       sharedWriter.truncateBuffer(0);
       appendMessage(sharedWriter, message);
       writeToChannel(channel, sharedWriter);
@@ -276,10 +284,35 @@ final class Connection extends ByteToMessageDecoder {
 
   private void handleIdentity(NodeIdentity identity) {
     peer = identity;
+    network.registerPeer(identity);
     if (address == null && !closed) {
       address = identity.address();
       network.adoptConnection(this, identity);
+    } else if (awaitsIdentity) {
+      checkDestination(requireNonNull(address), identity.address());
     }
+  }
+
+  /**
+   * Sends the queued messages, unless the name in {@code destination} has resolved to another node.
+   * An undeclared name can be an alias of {@code peerAddress}, so it is used, but looked up again
+   * after {@link #ALIAS_LIFETIME_NANOS}.
+   */
+  private void checkDestination(NodeAddress destination, NodeAddress peerAddress) {
+    if (!peerAddress.equals(destination)) {
+      if (network.resolver.isDeclared(destination)) {
+        network.peerWarnings.logWarning(
+            LOG,
+            "closing the connection to {}: its host name resolves to the node at {}",
+            destination,
+            peerAddress);
+        close();
+        return;
+      }
+      network.scheduler.scheduleTask(ALIAS_LIFETIME_NANOS, this::retireConnection);
+    }
+    awaitsIdentity = false;
+    flushMessages();
   }
 
   private void handleMessage(NodeIdentity sender, byte[] bytes, int length) {
@@ -389,7 +422,7 @@ final class Connection extends ByteToMessageDecoder {
   private void flushMessages() {
     flushScheduled = false;
     int size = pending.getSize();
-    if (channel == null || closed || size == 0) {
+    if (channel == null || awaitsIdentity || closed || size == 0) {
       return;
     }
     writeToChannel(channel, pending);

@@ -63,6 +63,11 @@ public final class CrossLoopNetwork implements Network {
   }
 
   @Override
+  public void registerPeer(NodeIdentity peer) {
+    network.registerPeer(peer);
+  }
+
+  @Override
   public int getFormatVersion() {
     return network.getFormatVersion();
   }

@@ -8,8 +8,6 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
-import io.netty.util.NetUtil;
-import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -48,6 +46,7 @@ public final class LaneNetwork implements Network {
   final NodeIdentity identity;
   final NodeFormat format;
   final LoopScheduler scheduler;
+  final HostResolver resolver;
   final PeerWarnings peerWarnings = new PeerWarnings();
 
   /** If set, every message is encoded here and written at once, as suits a lane of large ones. */
@@ -79,8 +78,10 @@ public final class LaneNetwork implements Network {
       LoopScheduler scheduler,
       ChannelSecurity security,
       Sockets sockets,
+      HostResolver resolver,
       long idleTimeoutNanos) {
     this.sockets = sockets;
+    this.resolver = resolver;
     this.idleTimeoutNanos = idleTimeoutNanos;
     this.identity = identity;
     this.format = format;
@@ -147,6 +148,12 @@ public final class LaneNetwork implements Network {
     } else if (!partialArrivalNanos.isEmpty()) {
       partialArrivalNanos.remove(source);
     }
+  }
+
+  /** Thread-safe. */
+  @Override
+  public void registerPeer(NodeIdentity peer) {
+    resolver.registerPeer(peer);
   }
 
   @Override
@@ -259,22 +266,15 @@ public final class LaneNetwork implements Network {
   private Connection openConnection(NodeAddress destination) {
     Connection connection = new Connection(this, destination);
     // Deferred, because a refusal can be reported inline, before the connection is in the map.
-    Runnable resolveAndConnect =
-        () -> {
-          SocketAddress resolved = sockets.resolveAddress(destination);
-          scheduler.executeTask(() -> connectChannel(connection, resolved));
-        };
-    if (NetUtil.createByteArrayFromIpAddressString(destination.host()) != null) {
-      resolveAndConnect.run();
-    } else {
-      // Netty's default resolver would block this loop for as long as the name server takes.
-      Thread.ofPlatform().name("resolver").daemon().start(resolveAndConnect);
-    }
+    var _ =
+        resolver
+            .resolveAddress(destination)
+            .thenAccept(resolved -> scheduler.executeTask(() -> connectChannel(connection, resolved)));
     return connection;
   }
 
   private void connectChannel(Connection connection, SocketAddress address) {
-    if (address instanceof InetSocketAddress inet && inet.isUnresolved()) {
+    if (HostResolver.isUnresolved(address)) {
       connection.close();
       return;
     }

@@ -23,6 +23,9 @@ import wulan.runtime.network.NodeAddress;
  * with the UUID of the cluster that has finalized it. Two nodes use one connection a lane, in both
  * directions, opened on demand. A file's bytes travel in a {@link ChunkFrame} instead.
  *
+ * <p>A node that has connected to a host name sends its identity only after it has checked the
+ * peer's, because the name can have resolved to another node.
+ *
  * <p>A frame of length 0 ends one direction. A node sends it on an idle connection, and in reply to
  * the peer's. The connection closes once both directions have ended.
  */
@@ -50,11 +53,12 @@ public final class Transport {
       Sockets sockets,
       long idleTimeoutNanos) {
     this.sockets = sockets;
+    HostResolver resolver = new HostResolver(sockets);
     for (Lane.Kind kind : Lane.Kind.values()) {
       networks.put(
           kind,
           new LaneNetwork(
-              identity, format, kind, schedulers.apply(kind), security, sockets, idleTimeoutNanos));
+              identity, format, kind, schedulers.apply(kind), security, sockets, resolver, idleTimeoutNanos));
     }
   }
 

@@ -19,6 +19,9 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.util.concurrent.Semaphore;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
@@ -69,6 +72,8 @@ class TransportTest {
   record Echo(String text, byte[] payload) implements Request<Echo> {}
 
   private static final long TIMEOUT_NANOS = Nanos.ofSeconds(30);
+  private static final NodeIdentity NAMED_IDENTITY =
+ new NodeIdentity(new NodeId(1), 1, NameServer.NAME);
 
   private final List<LoopScheduler> schedulers = new ArrayList<>();
   private final List<Throwable> defects = new CopyOnWriteArrayList<>();
@@ -544,6 +549,121 @@ class TransportTest {
     runOnLoop(later, () -> later.network.sendMessage(callee.address, new Notice()));
 
     assertThat(receiver.get(30, TimeUnit.SECONDS)).isEqualTo("later");
+  }
+
+  /** Resolves {@code node.test} to the port of a node, or not at all while that is null. */
+  private static final class NameServer extends Sockets {
+    static final NodeAddress NAME = new NodeAddress("node.test", 1);
+
+    final Semaphore answerCount = new Semaphore(0);
+    volatile NodeAddress target;
+    volatile CompletableFuture<Unit> released = CompletableFuture.completedFuture(Unit.INSTANCE);
+
+    NameServer() {
+      super(null);
+    }
+
+    @Override
+    public SocketAddress resolveAddress(NodeAddress address) {
+      if (!address.equals(NAME)) {
+        return super.resolveAddress(address);
+      }
+      released.join();
+      NodeAddress result = target;
+      answerCount.release();
+      return result == null
+          ? InetSocketAddress.createUnresolved(NAME.host(), NAME.port())
+          : super.resolveAddress(result);
+    }
+  }
+
+  /** Starts the node that declares {@link NameServer#NAME}. */
+  private Node startNamedNode(Lane.Kind lane) throws IOException {
+    return startNode(NAMED_IDENTITY, findFreeAddress(), lane);
+  }
+
+  private static void waitUntilIdle(Node node) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + TIMEOUT_NANOS;
+    while (node.countOpenConnections() > 0) {
+      assertThat(deadlineNanos - System.nanoTime()).as("time left for the close").isPositive();
+      Thread.sleep(10);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reconnectsWhileLookupsFailOrBlock(boolean lookupsBlock) throws Exception {
+    idleTimeoutNanos = Nanos.ofMillis(40);
+    NameServer nameServer = new NameServer();
+    sockets = nameServer;
+    Node caller = startNode(findFreeAddress());
+    nameServer.target = startNamedNode(Lane.Kind.DATA).address;
+    Echo echo = new Echo("a", new byte[0]);
+    sendEcho(caller, NameServer.NAME, echo).join();
+    waitUntilIdle(caller);
+
+    nameServer.target = null;
+    if (lookupsBlock) {
+      nameServer.released = new CompletableFuture<>();
+    }
+
+    try {
+      assertThat(sendEcho(caller, NameServer.NAME, echo).join().text()).isEqualTo("a");
+    } finally {
+      nameServer.released.complete(Unit.INSTANCE);
+    }
+  }
+
+  @Test
+  void opensTheFirstConnectionToARegisteredPeerWhileLookupsFail() throws Exception {
+    NameServer nameServer = new NameServer();
+    sockets = nameServer;
+    Node caller = startNode(findFreeAddress());
+    nameServer.target = startNamedNode(Lane.Kind.DATA).address;
+    caller.network.registerPeer(NAMED_IDENTITY);
+    assertThat(nameServer.answerCount.tryAcquire(30, TimeUnit.SECONDS)).isTrue();
+
+    nameServer.target = null;
+
+    // The resolver stores the answer after the name server has given it.
+    long deadlineNanos = System.nanoTime() + TIMEOUT_NANOS;
+    while (sendEcho(caller, NameServer.NAME, new Echo("a", new byte[0]))
+        .handle((_, failure) -> failure != null)
+        .join()) {
+      assertThat(deadlineNanos - System.nanoTime()).as("time left for a response").isPositive();
+      Thread.sleep(10);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CONTROL", "DATA", "RECOVERY"})
+  void sendsNothingToAnotherNodeAtAnOutdatedIpAddress(Lane.Kind lane) throws Exception {
+    NameServer nameServer = new NameServer();
+    sockets = nameServer;
+    Node caller = startNode(findFreeAddress(), lane);
+    nameServer.target = startNode(findFreeAddress(), lane).address;
+    caller.network.registerPeer(NAMED_IDENTITY);
+    Echo echo = new Echo("a", new byte[0]);
+
+    assertThatThrownBy(() -> sendEcho(caller, NameServer.NAME, echo).join())
+        .hasMessageContaining(Rpc.DISCONNECTED);
+
+    nameServer.target = startNamedNode(lane).address;
+    assertThat(sendEcho(caller, NameServer.NAME, echo).join().text()).isEqualTo("a");
+  }
+
+  @Test
+  void usesAnAliasAndClosesItsConnectionWithoutADisconnect() throws Exception {
+    NameServer nameServer = new NameServer();
+    sockets = nameServer;
+    Node caller = startNode(findFreeAddress());
+    nameServer.target = startNode(findFreeAddress()).address;
+
+    assertThat(sendEcho(caller, NameServer.NAME, new Echo("a", new byte[0])).join().text())
+        .isEqualTo("a");
+
+    waitUntilIdle(caller);
+    assertThat(disconnectedAddresses).isEmpty();
   }
 
   @TypeId(60079)

@@ -37,6 +37,12 @@ public interface Network {
     return false;
   }
 
+  /**
+   * Announces a process of the cluster, so that it stays reachable on every lane if the name server
+   * fails before the first connection to it.
+   */
+  default void registerPeer(NodeIdentity peer) {}
+
   /** Returns the format version in which this node encodes messages. */
   int getFormatVersion();
 
