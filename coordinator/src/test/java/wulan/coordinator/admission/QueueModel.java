@@ -63,6 +63,10 @@ final class QueueModel {
     }
   }
 
+  ClusterState getState() {
+    return state;
+  }
+
   void applyChange(StateChange change) {
     StateBuilder builder = new StateBuilder(state);
     builder.applyChange(change);
