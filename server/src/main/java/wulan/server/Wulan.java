@@ -62,8 +62,8 @@ public final class Wulan {
   }
 
   /**
-   * The JVM caches a lookup for 30 s and a failed one for 10 s, which delays the join of a node that
-   * restarts at another IP address. It reads these properties once, before its first lookup.
+   * The JVM caches a lookup for 30 s and a failed one for 10 s, which delays the join of a node
+   * that restarts at another IP address. It reads these properties once, before its first lookup.
    */
   private static void shortenAddressCache() {
     Security.setProperty("networkaddress.cache.ttl", ADDRESS_CACHE_SECONDS);

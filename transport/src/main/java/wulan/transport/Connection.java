@@ -76,7 +76,9 @@ final class Connection extends ByteToMessageDecoder {
   private @Nullable Channel channel;
   private @Nullable ChunkFrame incomingChunk;
 
-  /** Set while the peer at a host name is unchecked. Nothing is written to the channel meanwhile. */
+  /**
+   * Set while the peer at a host name is unchecked. Nothing is written to the channel meanwhile.
+   */
   private boolean awaitsIdentity;
 
   private boolean flushScheduled;
@@ -123,7 +125,9 @@ final class Connection extends ByteToMessageDecoder {
       close();
       return;
     }
-    if (channel != null && !awaitsIdentity && message instanceof Rpc.Reply(long callId, ByteChunk chunk, _)) {
+    if (channel != null
+        && !awaitsIdentity
+        && message instanceof Rpc.Reply(long callId, ByteChunk chunk, _)) {
       flushMessages();
       network.countSentBytes(ChunkFrame.HEADER_BYTES + chunk.getLength());
       ChunkFrame.writeFrame(channel, callId, chunk);

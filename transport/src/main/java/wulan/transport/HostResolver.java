@@ -27,7 +27,8 @@ final class HostResolver {
   private static final int PREFETCH_THREAD_COUNT = 4;
 
   /** Netty's default resolver would block a loop for as long as the name server takes. */
-  private static final ThreadFactory THREADS = Thread.ofPlatform().name("resolver").daemon().factory();
+  private static final ThreadFactory THREADS =
+      Thread.ofPlatform().name("resolver").daemon().factory();
 
   private final Sockets sockets;
   private final Map<NodeAddress, Entry> entries = new ConcurrentHashMap<>();
@@ -54,7 +55,8 @@ final class HostResolver {
         runningLookup =
             lastResult == null
                 ? lookup
-                : lookup.completeOnTimeout(lastResult, LOOKUP_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+                : lookup.completeOnTimeout(
+                    lastResult, LOOKUP_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
       }
       return runningLookup;
     }

@@ -269,7 +269,8 @@ public final class LaneNetwork implements Network {
     var _ =
         resolver
             .resolveAddress(destination)
-            .thenAccept(resolved -> scheduler.executeTask(() -> connectChannel(connection, resolved)));
+            .thenAccept(
+                resolved -> scheduler.executeTask(() -> connectChannel(connection, resolved)));
     return connection;
   }
 

@@ -58,7 +58,14 @@ public final class Transport {
       networks.put(
           kind,
           new LaneNetwork(
-              identity, format, kind, schedulers.apply(kind), security, sockets, resolver, idleTimeoutNanos));
+              identity,
+              format,
+              kind,
+              schedulers.apply(kind),
+              security,
+              sockets,
+              resolver,
+              idleTimeoutNanos));
     }
   }
 

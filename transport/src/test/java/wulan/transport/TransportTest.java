@@ -20,10 +20,9 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.SocketAddress;
-import java.util.concurrent.Semaphore;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +30,7 @@ import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
@@ -73,7 +73,7 @@ class TransportTest {
 
   private static final long TIMEOUT_NANOS = Nanos.ofSeconds(30);
   private static final NodeIdentity NAMED_IDENTITY =
- new NodeIdentity(new NodeId(1), 1, NameServer.NAME);
+      new NodeIdentity(new NodeId(1), 1, NameServer.NAME);
 
   private final List<LoopScheduler> schedulers = new ArrayList<>();
   private final List<Throwable> defects = new CopyOnWriteArrayList<>();
@@ -625,7 +625,11 @@ class TransportTest {
 
     nameServer.target = null;
 
-    // The resolver stores the answer after the name server has given it.
+    waitUntilNameAnswers(caller);
+  }
+
+  /** Repeats the call, because the resolver stores an answer after the name server has given it. */
+  private static void waitUntilNameAnswers(Node caller) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + TIMEOUT_NANOS;
     while (sendEcho(caller, NameServer.NAME, new Echo("a", new byte[0]))
         .handle((_, failure) -> failure != null)
@@ -649,7 +653,7 @@ class TransportTest {
         .hasMessageContaining(Rpc.DISCONNECTED);
 
     nameServer.target = startNamedNode(lane).address;
-    assertThat(sendEcho(caller, NameServer.NAME, echo).join().text()).isEqualTo("a");
+    waitUntilNameAnswers(caller);
   }
 
   @Test

@@ -59,8 +59,8 @@ final class RequestFlow {
   private static final int POOL_DELAY_FACTOR = 4;
 
   /**
-   * The pools of all nodes together always run this many requests, and each at least one. A delay with fewer comes from
-   * expensive requests, which their own indices' limits hold back.
+   * The pools of all nodes together always run this many requests, and each at least one. A delay
+   * with fewer comes from expensive requests, which their own indices' limits hold back.
    */
   private static final int MIN_CLUSTER_POOL_COUNT = 192;
 
@@ -152,7 +152,8 @@ final class RequestFlow {
           || startWindow.admitsRequest(request, countedPermits.size(), meanItemCount, nowNanos)
           || key.kind.getMaxWaitNanos(state) < 0;
     } else if (key.isPool()
-        && countedPermits.size() < Math.ceilDiv(MIN_CLUSTER_POOL_COUNT, Math.max(1, state.nodes().size()))) {
+        && countedPermits.size()
+            < Math.ceilDiv(MIN_CLUSTER_POOL_COUNT, Math.max(1, state.nodes().size()))) {
       return true;
     } else if (countedPermits.size() < limit.getLimit() && nowNanos >= pauseEndNanos) {
       return true;
