@@ -4,8 +4,8 @@
 
 **Cause.** `WitnessSelector` balanced the lease witnesses only if that dropped at most a third of them.
 
-**Fix.** Two zones always have equally many witnesses.
+**Fix.** Two zones have equally many witnesses if the smaller has at least a quarter of the data nodes. The first fix had no such bound: see `two-lease-witnesses.md`.
 
-**Cost.** Very unequal zones have few witnesses, down to one in each. Without masters, the failure of one of those two then ends all leases.
+**Cost.** Zones of 3 and 1 nodes have one witness each. Without masters, the failure of one of those two then ends all leases.
 
 **Test.** `WitnessSelectorTest.spreadsOverZones`.

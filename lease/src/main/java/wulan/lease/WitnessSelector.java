@@ -51,7 +51,7 @@ final class WitnessSelector {
                     .thenComparing(isMember.negate()::test))
             .toList();
     List<NodeInfo> selected = spreadNodes(candidates);
-    limitLargestDomain(selected);
+    limitLargestDomain(selected, hasTwoComparableZones(candidates));
     current.stream()
         .map(member -> member.findNode(state))
         .filter(Objects::nonNull)
@@ -89,10 +89,10 @@ final class WitnessSelector {
 
   /**
    * Leaves at most half of {@code selected} in one zone, or on one host if there is one zone, so
-   * that its loss stalls nothing. Unless there are two zones, of which either must be able to fail,
-   * it does nothing if that would drop more than a third of them.
+   * that its loss stalls nothing. Unless {@code dropsAnySurplus} is set, it does nothing if that
+   * would drop more than a third of them.
    */
-  private static void limitLargestDomain(List<NodeInfo> selected) {
+  private static void limitLargestDomain(List<NodeInfo> selected, boolean dropsAnySurplus) {
     long zoneCount = selected.stream().map(NodeInfo::zone).distinct().count();
     Function<NodeInfo, String> getDomain =
         zoneCount > 1 ? NodeInfo::zone : WitnessSelector::getHost;
@@ -100,12 +100,23 @@ final class WitnessSelector {
         selected.stream().collect(Collectors.groupingBy(getDomain)).values()) {
       int surplusCount = 2 * domain.size() - selected.size();
       if (surplusCount > 0) {
-        if (zoneCount == 2 || 3 * surplusCount <= selected.size()) {
+        if (dropsAnySurplus || 3 * surplusCount <= selected.size()) {
           selected.removeAll(domain.subList(domain.size() - surplusCount, domain.size()));
         }
         return;
       }
     }
+  }
+
+  /**
+   * Returns whether {@code candidates} are in two zones, and the smaller has at least a quarter of
+   * them. Balancing with a smaller zone, such as one node with a mistyped zone, would let two
+   * failures stall a cluster of any size.
+   */
+  private static boolean hasTwoComparableZones(List<NodeInfo> candidates) {
+    Map<String, Long> nodeCounts =
+        candidates.stream().collect(Collectors.groupingBy(NodeInfo::zone, Collectors.counting()));
+    return nodeCounts.size() == 2 && 4 * Collections.min(nodeCounts.values()) >= candidates.size();
   }
 
   private static String getHost(NodeInfo node) {

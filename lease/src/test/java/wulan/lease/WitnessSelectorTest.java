@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.state.ClusterState;
 import wulan.state.lease.Grantor;
 import wulan.state.node.NodeInfo;
@@ -26,25 +27,34 @@ class WitnessSelectorTest {
     "3 2, 2 2",
     "3 1, 1 1",
     "5 2, 2 2",
-    "399 1, 1 1",
+    "12 4, 4 4",
+    "4 1, 4 1",
+    "5 1, 5 1",
+    "399 1, 14 1",
     "398 1 1, 13 1 1",
     "20 20 2, 7 6 2"
   })
   void spreadsOverZones(String nodeCounts, String expectedCounts) {
-    List<NodeInfo> nodes = new ArrayList<>();
-    List<Integer> counts = parseCounts(nodeCounts);
-    for (int zone = 0; zone < counts.size(); zone++) {
-      for (int index = 0; index < counts.get(zone); index++) {
-        nodes.add(TestStates.createNode(nodes.size(), "zone-" + zone, "host-" + nodes.size()));
-      }
-    }
-    ClusterState state = TestStates.putNodes(ClusterState.EMPTY, nodes);
+    ClusterState state = createZonedState(nodeCounts);
 
     List<Grantor> witnesses = WitnessSelector.selectWitnesses(state, List.of(), _ -> true);
 
     assertThat(countBy(witnesses, witness -> witness.findNode(state).zone()))
         .containsExactlyElementsOf(parseCounts(expectedCounts));
     assertThat(WitnessSelector.selectWitnesses(state, witnesses, _ -> true)).isEqualTo(witnesses);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A zone with under a quarter of the data nodes can have under half of the witnesses.",
+      withExceptions = AssertionError.class)
+  void halfOfTheWitnessesSurviveTheLossOfAMuchLargerZone() {
+    ClusterState state = createZonedState("5 1");
+
+    List<Grantor> witnesses = WitnessSelector.selectWitnesses(state, List.of(), _ -> true);
+
+    assertThat(countBy(witnesses, witness -> witness.findNode(state).zone()))
+        .allMatch(witnessCount -> 2 * witnessCount <= witnesses.size());
   }
 
   @ParameterizedTest
@@ -93,6 +103,17 @@ class WitnessSelectorTest {
 
     assertThat(WitnessSelector.selectWitnesses(state, TestStates.listGrantors(nodes), _ -> true))
         .isEqualTo(TestStates.listGrantors(List.of(nodes.get(0), nodes.get(2))));
+  }
+
+  private static ClusterState createZonedState(String nodeCounts) {
+    List<NodeInfo> nodes = new ArrayList<>();
+    List<Integer> counts = parseCounts(nodeCounts);
+    for (int zone = 0; zone < counts.size(); zone++) {
+      for (int index = 0; index < counts.get(zone); index++) {
+        nodes.add(TestStates.createNode(nodes.size(), "zone-" + zone, "host-" + nodes.size()));
+      }
+    }
+    return TestStates.putNodes(ClusterState.EMPTY, nodes);
   }
 
   private static List<NodeInfo> createNodes(int count) {
