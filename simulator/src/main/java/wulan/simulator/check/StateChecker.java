@@ -18,12 +18,13 @@ import wulan.state.shard.ShardRouting;
 
 /**
  * Checks, as states are applied, that they form one hash chain (P3) and promote only in-sync copies
- * (P2).
+ * (P2), and that they keep the {@link StateInvariants}.
  */
 public final class StateChecker {
   private static final Logger LOG = LoggerFactory.getLogger(StateChecker.class);
 
   private final Map<Long, Long> hashesByVersion = new HashMap<>();
+  private final StateInvariants invariants = new StateInvariants();
   private final DamageTracker damage;
   private ClusterState latestState = ClusterState.EMPTY;
   private boolean dataLossAccepted;
@@ -61,15 +62,16 @@ public final class StateChecker {
             && (latestState.clusterUuid() == 0
                 || current.clusterUuid() == latestState.clusterUuid()),
         () -> "P3: version " + current.version() + " has an earlier term or another cluster UUID");
+    invariants.checkState(previous, current);
     latestState = current;
     if (changes != null) {
       LOG.info("state version {}: {}", current.version(), changes);
-      checkRoutingChanges(previous, changes);
+      checkChanges(previous, changes);
     }
     return true;
   }
 
-  private void checkRoutingChanges(ClusterState previous, List<StateChange> changes) {
+  private void checkChanges(ClusterState previous, List<StateChange> changes) {
     StateBuilder builder = new StateBuilder(previous);
     for (StateChange change : changes) {
       if (change instanceof StateChange.PutShard(ShardId shardId, ShardRouting routing)) {
@@ -79,6 +81,7 @@ public final class StateChecker {
           checkRoutingChange(state, shardId, before, routing);
         }
       }
+      invariants.checkChange(builder.getState(), change);
       builder.applyChange(change);
     }
   }
