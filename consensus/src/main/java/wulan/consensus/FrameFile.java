@@ -45,6 +45,9 @@ public final class FrameFile<T> {
    */
   public record Content<T>(List<T> records, boolean damaged) {}
 
+  /** All bytes of a file, with zeros for the block at {@code unreadableOffset}, which can be -1. */
+  private record StoredBytes(ByteBuffer bytes, int unreadableOffset) {}
+
   private final Disk disk;
   private final String name;
   private final IntSupplier formatVersion;
@@ -99,11 +102,12 @@ public final class FrameFile<T> {
     if (!disk.listFiles().contains(name)) {
       return new Content<>(List.of(), false);
     }
-    ByteBuffer stored;
+    StoredBytes storedBytes;
     try (DiskFile existingFile = disk.openFile(name)) {
       existingFile.syncFile();
-      stored = readFile(existingFile);
+      storedBytes = readFile(existingFile);
     }
+    ByteBuffer stored = storedBytes.bytes();
     disk.syncDirectory();
     boolean isMirrored = isMirrored(stored);
     mirrored = isMirrored;
@@ -126,12 +130,7 @@ public final class FrameFile<T> {
       lastFrame = frame;
     }
     if (rewritesLastFrame && lastFrame != null) {
-      // A failed fsync can leave its pages cached and marked clean, so that no later one writes
-      // them.
-      try (DiskFile existingFile = wrapFile(disk.openFile(name), isMirrored)) {
-        existingFile.writeBytes(offset - lastFrame.limit(), lastFrame);
-        existingFile.syncFile();
-      }
+      rewriteBlocks(storedBytes, offset - lastFrame.limit(), offset);
     }
     // The first frame is durable before the file has its name, so it is never torn.
     boolean damaged =
@@ -141,25 +140,45 @@ public final class FrameFile<T> {
     return new Content<>(records, damaged);
   }
 
-  /** Returns all bytes of {@code file}, with zeros for one unreadable block of a mirrored file. */
-  private static ByteBuffer readFile(DiskFile file) throws IOException {
+  /**
+   * Writes the readable blocks that have the content from {@code startOffset} to {@code endOffset}
+   * again. A failed fsync can leave its pages cached and marked clean, so that no later one writes
+   * them.
+   */
+  private void rewriteBlocks(StoredBytes stored, int startOffset, int endOffset) throws IOException {
+    int strideBytes = mirrored ? 2 * BLOCK_BYTES : BLOCK_BYTES;
+    int storedEnd = Math.min(stored.bytes().limit(), Math.ceilDiv(endOffset, BLOCK_BYTES) * strideBytes);
+    try (DiskFile existingFile = disk.openFile(name)) {
+      for (int offset = startOffset / BLOCK_BYTES * strideBytes; offset < storedEnd; offset += BLOCK_BYTES) {
+        if (offset != stored.unreadableOffset()) {
+          existingFile.writeBytes(offset, stored.bytes().slice(offset, Math.min(BLOCK_BYTES, storedEnd - offset)));
+        }
+      }
+      existingFile.syncFile();
+    }
+  }
+
+  /** Tolerates one unreadable block of a mirrored file. */
+  private StoredBytes readFile(DiskFile file) throws IOException {
     int length = Math.toIntExact(file.getSize());
     try {
-      return ByteBuffer.wrap(file.readBytes(0, length));
+      return new StoredBytes(ByteBuffer.wrap(file.readBytes(0, length)), -1);
     } catch (IOException exception) {
       ByteBuffer stored = ByteBuffer.allocate(length);
       int failureCount = 0;
+      int unreadableOffset = -1;
       for (int offset = 0; offset < length && failureCount <= 1; offset += BLOCK_BYTES) {
         try {
           stored.put(offset, file.readBytes(offset, Math.min(BLOCK_BYTES, length - offset)));
         } catch (IOException _) {
           failureCount++;
+          unreadableOffset = offset;
         }
       }
       if (failureCount > 1 || !isMirrored(stored)) {
         throw exception;
       }
-      return stored;
+      return new StoredBytes(stored, unreadableOffset);
     }
   }
 

@@ -95,6 +95,14 @@ class RaftDiskTest {
 
       assertThat(reopened.isDamaged()).as("block %d", block).isFalse();
       assertThat(reopened.getLog().getLastIndex()).as("block %d", block).isEqualTo(4);
+      // The second rewrite reuses the file that has the bad block.
+      for (int index = 5; index <= 6; index++) {
+        reopened.putEntry(new LogEntry(1, index, null, new byte[1]));
+        simulation.runUntil(reopened::isDurable, RaftGroup.TIMEOUT_NANOS);
+        machine.killProcess();
+        reopened = new RaftStorage(machine.startProcess(), () -> {});
+        assertThat(reopened.getLog().getLastIndex()).as("block %d", block).isEqualTo(index);
+      }
       machine.killProcess();
     }
   }

@@ -60,6 +60,14 @@ final class SimulatedFile implements DiskFile {
     if (requiredBytes > 0 && requiredBytes > disk.computeUsage().freeBytes()) {
       throw new IOException("No space left on device");
     }
+    long unreadableStart = unreadableBlock * BLOCK_BYTES;
+    if (position < unreadableStart + BLOCK_BYTES && end > unreadableStart) {
+      // The kernel reads a block before a partial write, and the disk remaps it at a whole one.
+      if (position > unreadableStart || end < unreadableStart + BLOCK_BYTES) {
+        throw new IOException("Input/output error");
+      }
+      unreadableBlock = -1;
+    }
     markDirty((int) position, end);
     source.get(content, (int) position, source.remaining());
     size = Math.max(size, end);
