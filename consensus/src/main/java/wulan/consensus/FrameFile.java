@@ -243,7 +243,12 @@ public final class FrameFile<T> {
                 || reserveMirrorSpace(Integer.BYTES + FRAME_HEADER_BYTES + payload.length));
     try (DiskFile temporaryFile = disk.openFile(getTemporaryName())) {
       // It can have the frames of an earlier file, which must not follow the new one.
-      writeZeros(temporaryFile, 0, temporaryFile.getSize());
+      long length = temporaryFile.getSize();
+      long lastBlockOffset = length / BLOCK_BYTES * BLOCK_BYTES;
+      writeZeros(temporaryFile, 0, lastBlockOffset);
+      if (lastBlockOffset < length) {
+        temporaryFile.overwriteBlocks(lastBlockOffset, ByteBuffer.allocate((int) (length - lastBlockOffset)));
+      }
       DiskFile content = wrapFile(temporaryFile, mirrored);
       int layoutVersion = mirrored ? MIRRORED_LAYOUT_VERSION : LAYOUT_VERSION;
       content.writeBytes(0, ByteBuffer.allocate(Integer.BYTES).putInt(0, layoutVersion));

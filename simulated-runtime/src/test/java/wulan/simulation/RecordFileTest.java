@@ -48,6 +48,18 @@ class RecordFileTest {
     }
   }
 
+  @Test
+  void overwritesAnUnreadableTemporaryFile() throws IOException {
+    SimulatedDisk disk = new SimulatedDisk();
+    RecordFile<Counter> file = new RecordFile<>(disk.getRoot(), "counter", Counter.class);
+    writeCounter(file, 0);
+    SimulatedDisk.setUnreadableBlock(disk.getRoot().openFile("counter.tmp"), 0);
+
+    writeCounter(file, 1);
+
+    assertThat(file.readRecord()).isEqualTo(new Counter(1));
+  }
+
   private static void writeCounter(RecordFile<Counter> file, long value) throws IOException {
     file.writeRecord(new Counter(value));
     file.reserveNextWrite();

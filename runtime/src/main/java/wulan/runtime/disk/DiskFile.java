@@ -21,4 +21,22 @@ public interface DiskFile extends Closeable {
 
   /** Makes the content and size durable. After a failure, earlier writes may be lost for good. */
   void syncFile() throws IOException;
+
+  /**
+   * Like {@link #writeBytes}, for a {@code position} at a multiple of 4 KiB in a file whose later
+   * bytes are unused. A partial write of an unreadable block fails, because the kernel must read it
+   * first, so a failed write is repeated with zeros up to the end of its last block.
+   */
+  default void overwriteBlocks(long position, ByteBuffer source) throws IOException {
+    int blockBytes = 4096;
+    try {
+      writeBytes(position, source.duplicate());
+    } catch (IOException exception) {
+      if (source.remaining() % blockBytes == 0) {
+        throw exception;
+      }
+      int paddedLength = Math.ceilDiv(source.remaining(), blockBytes) * blockBytes;
+      writeBytes(position, ByteBuffer.allocate(paddedLength).put(source).clear());
+    }
+  }
 }

@@ -88,7 +88,7 @@ public final class RecordFile<T> {
     int length = content.remaining();
     boolean reserved = disk.listFiles().contains(name + TEMPORARY_SUFFIX);
     try (DiskFile file = disk.openFile(name + TEMPORARY_SUFFIX)) {
-      file.writeBytes(0, content);
+      file.overwriteBlocks(0, content);
       file.truncateFile(length);
       file.syncFile();
     }
@@ -109,7 +109,7 @@ public final class RecordFile<T> {
         DiskFile next = disk.openFile(name + TEMPORARY_SUFFIX)) {
       int length = (int) current.getSize();
       try {
-        next.writeBytes(0, ByteBuffer.allocate(length));
+        next.overwriteBlocks(0, ByteBuffer.allocate(length));
         // In steps, so that a full disk keeps as much of the growth as fits.
         for (int growth = 0; growth < RESERVED_GROWTH_BYTES; growth += RESERVATION_STEP_BYTES) {
           next.writeBytes((long) length + growth, ByteBuffer.allocate(RESERVATION_STEP_BYTES));
