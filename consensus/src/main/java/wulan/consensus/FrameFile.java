@@ -16,6 +16,7 @@ import org.slf4j.LoggerFactory;
 import wulan.runtime.codec.Codec;
 import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.RecordCodec;
+import wulan.runtime.disk.CorruptDataException;
 import wulan.runtime.disk.Disk;
 import wulan.runtime.disk.DiskFile;
 
@@ -176,7 +177,7 @@ public final class FrameFile<T> {
         }
       }
       if (failureCount > 1 || !isMirrored(stored)) {
-        throw exception;
+        throw new CorruptDataException("cannot read the file " + name + ": " + exception.getMessage());
       }
       return new StoredBytes(stored, unreadableOffset);
     }

@@ -12,6 +12,7 @@ import wulan.runtime.Callback;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
+import wulan.runtime.disk.CorruptDataException;
 import wulan.runtime.task.BlockingExecutor;
 import wulan.runtime.task.Scheduler;
 
@@ -78,7 +79,13 @@ public final class QuorumRegister<T> {
 
   /** Returns the stored records, of which the last has the latest marks. Blocks. */
   public FrameFile.Content<T> readRecords() throws IOException {
-    FrameFile.Content<T> content = file.readRecords();
+    FrameFile.Content<T> content;
+    try {
+      content = file.readRecords();
+    } catch (CorruptDataException exception) {
+      LOGGER.warn("the marks in witness/{} are lost: {}", fileName, exception.getMessage());
+      return new FrameFile.Content<>(List.of(), true);
+    }
     if (content.damaged()) {
       LOGGER.warn("the file witness/{} is corrupt, so witness marks are lost", fileName);
     }
