@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import wulan.runtime.disk.MirroredRecordFile;
 import wulan.runtime.disk.RecordFile;
 
 class RecordFileTest {
@@ -56,6 +57,18 @@ class RecordFileTest {
     SimulatedDisk.setUnreadableBlock(disk.getRoot().openFile("counter.tmp"), 0);
 
     writeCounter(file, 1);
+
+    assertThat(file.readRecord()).isEqualTo(new Counter(1));
+  }
+
+  @Test
+  void readsTheMirrorOfAMissingFile() throws IOException {
+    SimulatedDisk disk = new SimulatedDisk();
+    MirroredRecordFile<Counter> file = new MirroredRecordFile<>(disk.getRoot(), "counter", Counter.class);
+    assertThat(file.readRecord()).isNull();
+    file.writeRecord(new Counter(1));
+
+    disk.getRoot().deleteFile("counter");
 
     assertThat(file.readRecord()).isEqualTo(new Counter(1));
   }

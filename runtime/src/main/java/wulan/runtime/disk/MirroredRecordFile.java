@@ -9,7 +9,7 @@ import wulan.runtime.codec.UnsupportedFormatException;
 
 /**
  * A {@link RecordFile} without which a node's shards are unusable, and its copy {@code
- * NAME.mirror}, which is read if the file is corrupt or unreadable. The mirror has the value of the
+ * NAME.mirror}, which is read if the file is missing, corrupt or unreadable. The mirror has the value of the
  * last write that has returned, or a later one. The owner writes the value at each start, which
  * repairs both files. Every method blocks.
  */
@@ -28,10 +28,11 @@ public final class MirroredRecordFile<T> {
     mirror = new RecordFile<>(disk, mirrorName, type);
   }
 
-  /** Returns the stored value, or null if the file does not exist. */
+  /** Returns the stored value, or null if neither the file nor an intact mirror exists. */
   public @Nullable T readRecord() throws IOException {
+    T stored;
     try {
-      return file.readRecord();
+      stored = file.readRecord();
     } catch (UnsupportedFormatException exception) {
       throw exception;
     } catch (IOException exception) {
@@ -42,6 +43,14 @@ public final class MirroredRecordFile<T> {
       LOG.error("{}; the file {} is used instead", exception.getMessage(), mirrorName);
       return value;
     }
+    if (stored == null) {
+      // The mirror is written second, so it exists alone only if the file was lost.
+      stored = mirror.readRecordIfIntact();
+      if (stored != null) {
+        LOG.error("the file {} is used, because its original is missing", mirrorName);
+      }
+    }
+    return stored;
   }
 
   /** As {@link #writeRecord(Object, int)} in {@link FormatVersions#BASE}. */
