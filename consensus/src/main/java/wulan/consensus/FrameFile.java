@@ -146,13 +146,18 @@ public final class FrameFile<T> {
    * again. A failed fsync can leave its pages cached and marked clean, so that no later one writes
    * them.
    */
-  private void rewriteBlocks(StoredBytes stored, int startOffset, int endOffset) throws IOException {
+  private void rewriteBlocks(StoredBytes stored, int startOffset, int endOffset)
+      throws IOException {
     int strideBytes = mirrored ? 2 * BLOCK_BYTES : BLOCK_BYTES;
-    int storedEnd = Math.min(stored.bytes().limit(), Math.ceilDiv(endOffset, BLOCK_BYTES) * strideBytes);
+    int storedEnd =
+        Math.min(stored.bytes().limit(), Math.ceilDiv(endOffset, BLOCK_BYTES) * strideBytes);
     try (DiskFile existingFile = disk.openFile(name)) {
-      for (int offset = startOffset / BLOCK_BYTES * strideBytes; offset < storedEnd; offset += BLOCK_BYTES) {
+      for (int offset = startOffset / BLOCK_BYTES * strideBytes;
+          offset < storedEnd;
+          offset += BLOCK_BYTES) {
         if (offset != stored.unreadableOffset()) {
-          existingFile.writeBytes(offset, stored.bytes().slice(offset, Math.min(BLOCK_BYTES, storedEnd - offset)));
+          existingFile.writeBytes(
+              offset, stored.bytes().slice(offset, Math.min(BLOCK_BYTES, storedEnd - offset)));
         }
       }
       existingFile.syncFile();
@@ -177,7 +182,8 @@ public final class FrameFile<T> {
         }
       }
       if (failureCount > 1 || !isMirrored(stored)) {
-        throw new CorruptDataException("cannot read the file " + name + ": " + exception.getMessage());
+        throw new CorruptDataException(
+            "cannot read the file " + name + ": " + exception.getMessage());
       }
       return new StoredBytes(stored, unreadableOffset);
     }
@@ -248,7 +254,8 @@ public final class FrameFile<T> {
       long lastBlockOffset = length / BLOCK_BYTES * BLOCK_BYTES;
       writeZeros(temporaryFile, 0, lastBlockOffset);
       if (lastBlockOffset < length) {
-        temporaryFile.overwriteBlocks(lastBlockOffset, ByteBuffer.allocate((int) (length - lastBlockOffset)));
+        temporaryFile.overwriteBlocks(
+            lastBlockOffset, ByteBuffer.allocate((int) (length - lastBlockOffset)));
       }
       DiskFile content = wrapFile(temporaryFile, mirrored);
       int layoutVersion = mirrored ? MIRRORED_LAYOUT_VERSION : LAYOUT_VERSION;

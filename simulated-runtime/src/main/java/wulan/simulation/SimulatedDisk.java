@@ -87,7 +87,10 @@ public final class SimulatedDisk {
     ((SimulatedFile) file).setUnreadable(unreadable);
   }
 
-  /** Fails each read and each partial write of the 4 KiB block with the index {@code block}, until one write covers all of it. */
+  /**
+   * Fails each read and each partial write of the 4 KiB block with the index {@code block}, until
+   * one write covers all of it.
+   */
   public static void setUnreadableBlock(DiskFile file, long block) {
     ((SimulatedFile) file).setUnreadableBlock(block);
   }

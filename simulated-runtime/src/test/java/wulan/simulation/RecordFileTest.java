@@ -64,7 +64,8 @@ class RecordFileTest {
   @Test
   void readsTheMirrorOfAMissingFile() throws IOException {
     SimulatedDisk disk = new SimulatedDisk();
-    MirroredRecordFile<Counter> file = new MirroredRecordFile<>(disk.getRoot(), "counter", Counter.class);
+    MirroredRecordFile<Counter> file =
+        new MirroredRecordFile<>(disk.getRoot(), "counter", Counter.class);
     assertThat(file.readRecord()).isNull();
     file.writeRecord(new Counter(1));
 

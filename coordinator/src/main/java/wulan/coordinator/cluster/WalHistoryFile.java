@@ -10,9 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.disk.CorruptDataException;
-import wulan.runtime.disk.Disk;
 import wulan.runtime.disk.MirroredRecordFile;
-import wulan.runtime.disk.RecordFile;
 import wulan.state.node.BootSummary;
 
 /**
@@ -93,8 +91,7 @@ final class WalHistoryFile {
       // A node that has never written to its WAL must restart on a full disk too.
       LOG.warn("cannot record that this start has an empty WAL or none: {}", exception.toString());
       if (dataNode) {
-        openWalDirectory().deleteFile(ID_FILE_NAME);
-        openWalDirectory().syncDirectory();
+        openIdFile().deleteRecord();
       }
       return limitPositions(earlierBoots, ORIGINAL_WAL_ID, 0);
     }
@@ -102,10 +99,11 @@ final class WalHistoryFile {
 
   /** Gives a WAL without an ID a new one if the original {@code mayBeReplaced} by it. */
   private long identifyWal(boolean mayBeReplaced) throws IOException {
-    RecordFile<WalId> idFile = new RecordFile<>(openWalDirectory(), ID_FILE_NAME, WalId.class);
+    MirroredRecordFile<WalId> idFile = openIdFile();
     try {
       WalId stored = idFile.readRecord();
       if (stored != null) {
+        repairIdFile(idFile, stored);
         return stored.value;
       } else if (!mayBeReplaced) {
         return ORIGINAL_WAL_ID;
@@ -167,7 +165,16 @@ final class WalHistoryFile {
     return content.walId == NO_WAL_ID ? ORIGINAL_WAL_ID : content.walId;
   }
 
-  private Disk openWalDirectory() throws IOException {
-    return runtime.getDisk().openDirectory("wal");
+  private static void repairIdFile(MirroredRecordFile<WalId> idFile, WalId walId) {
+    try {
+      idFile.writeRecord(walId);
+    } catch (IOException exception) {
+      LOG.warn("cannot write the file wal/{} again: {}", ID_FILE_NAME, exception.toString());
+    }
+  }
+
+  private MirroredRecordFile<WalId> openIdFile() throws IOException {
+    return new MirroredRecordFile<>(
+        runtime.getDisk().openDirectory("wal"), ID_FILE_NAME, WalId.class);
   }
 }

@@ -97,8 +97,21 @@ final class MembershipFileTest {
   void walWithACorruptIdHasNoEarlierPosition() throws IOException {
     recordBoot(0);
     SimulatedDisk.corruptByte(machine.getDisk().getRoot().openDirectory("wal").openFile("id"), 8);
+    SimulatedDisk.corruptByte(
+        machine.getDisk().getRoot().openDirectory("wal").openFile("id.mirror"), 8);
 
     assertThat(recordBoot(4096)).containsExactly(0L, 0L);
+  }
+
+  @Test
+  void keepsTheEarlierPositionsIfTheWalIdIsCorruptAtEachStart() throws IOException {
+    recordBoot(0);
+    Disk wal = machine.getDisk().getRoot().openDirectory("wal");
+
+    SimulatedDisk.corruptByte(wal.openFile("id"), 8);
+    assertThat(recordBoot(4096)).endsWith(4096L);
+    SimulatedDisk.corruptByte(wal.openFile("id"), 8);
+    assertThat(recordBoot(8192)).endsWith(4096L, 8192L);
   }
 
   @Test

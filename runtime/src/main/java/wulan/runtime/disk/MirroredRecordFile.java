@@ -9,20 +9,22 @@ import wulan.runtime.codec.UnsupportedFormatException;
 
 /**
  * A {@link RecordFile} without which a node's shards are unusable, and its copy {@code
- * NAME.mirror}, which is read if the file is missing, corrupt or unreadable. The mirror has the value of the
- * last write that has returned, or a later one. The owner writes the value at each start, which
- * repairs both files. Every method blocks.
+ * NAME.mirror}, which is read if the file is missing, corrupt or unreadable. The mirror has the
+ * value of the last write that has returned, or a later one. The owner writes the value at each
+ * start, which repairs both files. Every method blocks.
  */
 public final class MirroredRecordFile<T> {
   private static final Logger LOG = LoggerFactory.getLogger(MirroredRecordFile.class);
 
   private final Disk disk;
+  private final String name;
   private final String mirrorName;
   private final RecordFile<T> file;
   private final RecordFile<T> mirror;
 
   public MirroredRecordFile(Disk disk, String name, Class<T> type) {
     this.disk = disk;
+    this.name = name;
     mirrorName = name + ".mirror";
     file = new RecordFile<>(disk, name, type);
     mirror = new RecordFile<>(disk, mirrorName, type);
@@ -51,6 +53,14 @@ public final class MirroredRecordFile<T> {
       }
     }
     return stored;
+  }
+
+  /** Durably deletes the value. */
+  public void deleteRecord() throws IOException {
+    disk.deleteFile(mirrorName);
+    disk.syncDirectory();
+    disk.deleteFile(name);
+    disk.syncDirectory();
   }
 
   /** As {@link #writeRecord(Object, int)} in {@link FormatVersions#BASE}. */
