@@ -12,3 +12,5 @@ The second miss came from hiding the placeholders of stop words from every `flat
 **Cost.** None.
 
 **Test.** Seven rows of `OwnTextTest.findsOnlyTheExpectedTitle`.
+
+A run of the property test over 900 chains then showed that a clause beside a removed word never got the indexed terms, so a trailing stop word that the index keeps missed itself. Every clause now gets them, and one more row tests it.

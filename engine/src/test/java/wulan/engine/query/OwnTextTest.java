@@ -200,6 +200,7 @@ class OwnTextTest {
       stop                      | flat stop                   | and    | it                           | information technology       | technology
       stop                      | forked stop                 | and    | it                           | information technology       | information
       stop                      | graph stop flatten_graph    | and    | lamp                         | source of light              | source
+      unique typing_stop        | unique flat graph typing_stop | and  | in                           | in                           | nails
       porter_stem               | graph                       | and    | sofa covers                  |                              | sofa covers
       """)
   void findsOnlyTheExpectedTitle(
