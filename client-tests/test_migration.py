@@ -30,13 +30,18 @@ CLIENT = OpenSearch(URL, timeout=60)
 
 
 def run_step(
-    step: int, source: str = f"{SOURCE_URL}/{SOURCE_INDEX}", alias: str = ALIAS, options: str = ""
+    step: int,
+    source: str = f"{SOURCE_URL}/{SOURCE_INDEX}",
+    alias: str = ALIAS,
+    options: str = "",
+    repairs: bool = True,
 ) -> tuple[int, list[str]]:
     """Runs each slice of a step, and returns the highest exit status and the distinct words."""
     manual = (HOME / "docs/guide/migration.md").read_text()
     match = re.search(rf"^{step}\. .*\n\n((?: {{7}}.*\n)+)", manual, re.M)
     assert match
     commands = match[1].replace("/listings", f"/{alias}").rstrip() + f" {options}"
+    commands = commands if repairs else commands.replace(" --repair", "")
     path = f"{HOME}/node_modules/.bin:{os.environ['PATH']}"
     results = [
         subprocess.run(
@@ -85,6 +90,12 @@ def read_source(listing_id: int) -> str:
         return str(response.read().decode())
 
 
+def list_documents() -> set[tuple[str, int, int]]:
+    """Returns the ID, the version and the sequence number of each destination document."""
+    response = CLIENT.search(index=ALIAS, body={"version": True, "seq_no_primary_term": True})
+    return {(hit["_id"], hit["_version"], hit["_seq_no"]) for hit in response["hits"]["hits"]}
+
+
 @pytest.fixture(autouse=True)
 def create_indices() -> Iterator[None]:
     SOURCE_CLIENT.indices.create(
@@ -123,7 +134,7 @@ def test_moved_sold_and_recreated_listings_need_no_repair() -> None:
     assert CLIENT.count(index=ALIAS)["count"] == 33
 
 
-def test_repair_overrides_any_version_of_the_destination() -> None:
+def test_only_a_repair_with_overwrite_overrides_any_version_of_the_destination() -> None:
     copy_index()
     send_event(ALIAS, 0, "other", 100, SOURCE)
     send_event(ALIAS, 1, "shop", 100, SOURCE.replace("891,", "892,", 1))
@@ -131,12 +142,41 @@ def test_repair_overrides_any_version_of_the_destination() -> None:
     SOURCE_CLIENT.delete(index=SOURCE_INDEX, id=3, routing="shop")
     SOURCE_CLIENT.index(index=SOURCE_INDEX, id="missing", body=SOURCE, refresh=True)
     CLIENT.index(index=ALIAS, id="extra", body=SOURCE)
+    differences = (1, ['"0"', '"1"', '"2"', '"3"', '"extra"', '"missing"'])
+    original_documents = list_documents()
 
-    assert run_step(4) == (1, ['"0"', '"1"', '"2"', '"3"', '"extra"', '"missing"'])
+    assert run_step(4, repairs=False) == differences
+    assert list_documents() == original_documents
+
+    assert run_step(4, options="--overwrite") == differences
 
     assert run_step(4) == (0, [])
     assert [read_source(number) for number in range(3)] == [SOURCE] * 3
     assert CLIENT.count(index=ALIAS)["count"] == 4
+
+
+@pytest.mark.parametrize("options", ["", "--keep-versions"])
+def test_repair_keeps_events_that_the_source_has_not_received(options: str) -> None:
+    copy_index()
+    send_event(ALIAS, 1, "shop", 10, None)
+    send_event(ALIAS, 2, "shop", 11, {"price": 50})
+    send_event(ALIAS, 4, "shop", 12, {"price": 60})
+    original_documents = list_documents()
+
+    assert run_step(4, options=options) == (1, ['"1"', '"2"', '"4"'])
+
+    assert list_documents() == original_documents
+
+
+def test_repair_corrects_copied_documents_and_keeps_their_version() -> None:
+    copy_index()
+    SOURCE_CLIENT.index(index=SOURCE_INDEX, id=1, routing="shop", body={"price": 2})
+    SOURCE_CLIENT.delete(index=SOURCE_INDEX, id=2, routing="shop", refresh=True)
+
+    assert run_step(4) == (1, ['"1"', '"2"'])
+
+    assert run_step(4) == (0, [])
+    assert {version for _, version, _ in list_documents()} == {0}
 
 
 def test_repair_can_keep_the_versions_of_the_source() -> None:

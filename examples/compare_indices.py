@@ -167,6 +167,7 @@ class Comparison:
     destination_url: str
     repairs: bool
     keeps_versions: bool
+    overwrites: bool
     differing_ids: set[str] = field(default_factory=set)
     unrepaired_ids: set[str] = field(default_factory=set)
 
@@ -195,18 +196,22 @@ class Comparison:
         ]
 
     def create_versioned_write(self, pair: DocumentPair) -> list[object]:
-        """Returns bulk lines as the copy sends them, which give a document an external version."""
+        """Returns bulk lines that a higher version or tombstone of the destination refuses."""
         content = pair.get_content(pair.source)
-        if content is None:
-            return pair.create_conditional_write()
-        version = pair.source["_version"] if self.keeps_versions else 0
-        return [{"index": pair.key | {"version": version, "version_type": "external"}}, content]
+        version = pair.source["_version"] if self.keeps_versions and content is not None else 0
+        target = pair.key | {"version": version, "version_type": "external_gte"}
+        return [{"delete": target}] if content is None else [{"index": target}, content]
 
     def repair_documents(self, pairs: list[DocumentPair]) -> None:
         """Compares again after each write, because a creation can overtake a client's delete."""
         errors: dict[str, object] = {}
-        conditional_writes = [DocumentPair.create_conditional_write] * ATTEMPT_COUNT
-        for create_write in [self.create_versioned_write, *conditional_writes]:
+        # A lasting difference does not show which index is behind, so only `overwrites` decides.
+        create_retry: Callable[[DocumentPair], list[object]] = (
+            DocumentPair.create_conditional_write
+            if self.overwrites
+            else self.create_versioned_write
+        )
+        for create_write in [self.create_versioned_write, *[create_retry] * ATTEMPT_COUNT]:
             lines = [line for pair in pairs for line in create_write(pair)]
             send_bulk = partial(send_request, self.destination_url, "/{index}/_bulk", *lines)
             for item in call_with_retries(send_bulk)["items"]:
@@ -230,18 +235,25 @@ def main() -> int:
     parser.add_argument(
         "--repair",
         action="store_true",
-        help="writes or deletes each differing destination document",
+        help="writes or deletes each differing destination document, unless its version is higher",
     )
     parser.add_argument(
         "--keep-versions",
         action="store_true",
         help="repairs with the _version of the source as the external version, instead of 0",
     )
+    parser.add_argument(
+        "--overwrite",
+        action="store_true",
+        help="repairs at any version; only for a source that gets every write first",
+    )
     arguments = parser.parse_args()
-    if arguments.keep_versions and not arguments.repair:
-        parser.error("--keep-versions requires --repair")
+    if (arguments.keep_versions or arguments.overwrite) and not arguments.repair:
+        parser.error("--keep-versions and --overwrite require --repair")
     index_urls = [arguments.source_url, arguments.destination_url]
-    comparison = Comparison(index_urls[0], index_urls[1], arguments.repair, arguments.keep_versions)
+    comparison = Comparison(
+        index_urls[0], index_urls[1], arguments.repair, arguments.keep_versions, arguments.overwrite
+    )
     try:
         for index_url in index_urls:
             # A failed request of a scroll can have consumed a page, so the scroll starts again.
