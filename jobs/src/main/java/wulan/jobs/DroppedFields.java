@@ -66,7 +66,7 @@ final class DroppedFields {
     if (field == null && (path.equals("_id") || path.equals("_routing"))) {
       return true;
     }
-    return field != null && field.type().isOrdered() && field.findVariant() == null
+    return (field != null && field.type().isOrdered() && field.findVariant() == null)
         ? sourceFilter.maySelectValue(List.of(path.split("\\.", -1)), (byte) '"')
         : sourceFilter.selectsSubtree(path);
   }
