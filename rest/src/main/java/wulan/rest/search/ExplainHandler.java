@@ -115,8 +115,7 @@ record ExplainHandler(SearchCoordinator coordinator, DocumentLookups lookups)
       coordinator.executeSearch(
           clauseSearch,
           request::isCancelled,
-          Callback.createCallback(
-              response -> respond.accept(clauses, response), retryWholeQuery::accept));
+          Callback.createCallback(response -> respond.accept(clauses, response), retryWholeQuery));
     };
   }
 
