@@ -49,6 +49,21 @@ class SlowNodeKnownIssuesTest {
   }
 
   @Test
+  void shardsOfASlowNodeSurviveTheLossOfTheOtherZone() {
+    startLoad(nodes.subList(0, 1));
+    nodes.get(2).getMachine().setSyncNanos(Nanos.ofSeconds(1));
+    checked.simulation.runFor(Nanos.ofSeconds(28));
+
+    for (SimulatedNode node : List.of(nodes.get(1), nodes.get(3))) {
+      checked.supervisor.holdNode(node);
+      node.getMachine().losePower();
+    }
+    checked.simulation.runFor(Nanos.ofSeconds(10));
+
+    assertThat(load.getMaxRedShardCount()).isZero();
+  }
+
+  @Test
   @ExpectedToFail(
       value = "A node with under three unreachable peers is neither evicted nor marked as slow.",
       withExceptions = AssertionError.class)

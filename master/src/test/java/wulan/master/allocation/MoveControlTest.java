@@ -103,7 +103,9 @@ class MoveControlTest {
     master.setOnline(List.of(slow.withSlow(true)), true);
     master.runSeconds(4);
     assertThat(master.recoveryCount).isZero();
-    master.runSeconds(10);
+    master.runSeconds(2);
+    assertThat(master.recoveryCount).isPositive();
+    master.runSeconds(8);
 
     assertThat(countCopies(master.getState(), slow)).isZero();
     assertThat(isComplete(master.getState())).isTrue();
