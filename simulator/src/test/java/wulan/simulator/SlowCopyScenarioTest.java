@@ -8,6 +8,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import wulan.replication.group.StreamMessage;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
@@ -71,6 +72,25 @@ class SlowCopyScenarioTest {
 
     assertThat(load.getEvictionCount()).isZero();
     assertThat(load.getInSyncRemovalCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 10})
+  void slowCopyRejoinsAfterASinglePause(int pauseSeconds) {
+    startLoad(1, Settings.EMPTY);
+    setAllocationMode("none");
+    markAsSlow(replica);
+    runSeconds(6);
+    replica.getMachine().setPaused(true);
+    runSeconds(pauseSeconds);
+    replica.getMachine().setPaused(false);
+    runSeconds(10);
+
+    stopNode(primary);
+    runSeconds(10);
+
+    assertThat(load.getMaxRedShardCount()).isZero();
+    assertThat(findPrimaryNode()).isEqualTo(replica);
   }
 
   @ParameterizedTest

@@ -42,6 +42,9 @@ public final class InSyncTracker {
    */
   private static final long REMOVAL_DELAY_NANOS = Nanos.ofMillis(1200);
 
+  /** A slow copy that has exceeded the maximum lag would probably delay requests again. */
+  private static final long REJOIN_BACKOFF_NANOS = Nanos.ofSeconds(60);
+
   private static final int MIN_COPIES_WITHOUT_SLOW_COPY = 2;
 
   private final ReplicationContext context;
@@ -61,8 +64,11 @@ public final class InSyncTracker {
   /** The other in-sync copies on slow nodes. Requests wait for them, unless they have failed. */
   private final List<ReplicaProgress> slowReplicas = new ArrayList<>();
 
-  /** The slow and stopping nodes whose copies the shard can do without. They do not rejoin. */
+  /** The slow and stopping nodes whose copies the shard can do without. */
   private Set<NodeId> avoidedNodeIds = Set.of();
+
+  /** The copies on {@link #avoidedNodeIds} that may rejoin, because the shard has too few others. */
+  private final List<ReplicaProgress> rejoinableReplicas = new ArrayList<>();
 
   private ShardRouting routing = ShardRouting.UNASSIGNED;
   private boolean requestInFlight;
@@ -136,6 +142,7 @@ public final class InSyncTracker {
     unverifiedCopies.clear();
     removableCopies.clear();
     slowReplicas.clear();
+    rejoinableReplicas.clear();
     avoidedNodeIds = findAvoidedNodes(state, newRouting);
     for (ShardCopy copy : newRouting.copies()) {
       if (copy.allocationId() == newRouting.primaryAllocationId()) {
@@ -144,7 +151,8 @@ public final class InSyncTracker {
       NodeInfo node = state.getNode(copy.nodeId());
       boolean inSync = node != null && copy.isVerifiedIn(node.identity().bootId());
       boolean avoided = avoidedNodeIds.contains(copy.nodeId());
-      boolean keepsSlowCopy = avoided && needsSlowCopy(state, newRouting, copy);
+      boolean slowCopyNeeded = avoided && needsSlowCopy(state, newRouting, copy);
+      boolean keepsSlowCopy = slowCopyNeeded && copy.isActive(state);
       if (copy.isInSync() && !inSync) {
         unverifiedCopies.add(copy);
       } else if (inSync && (!copy.isActive(state) || (avoided && !keepsSlowCopy))) {
@@ -170,6 +178,8 @@ public final class InSyncTracker {
       currentReplicas.add(replica);
       if (keepsSlowCopy) {
         slowReplicas.add(replica);
+      } else if (slowCopyNeeded && !copy.retiring()) {
+        rejoinableReplicas.add(replica);
       }
     }
     // The master adds neither a copy that has left the routing nor one of an earlier process.
@@ -197,7 +207,11 @@ public final class InSyncTracker {
       return;
     }
     for (ReplicaProgress replica : replicas) {
-      if (replica.getMembership() == Membership.JOINING && replica.isFailing()) {
+      boolean lagging = avoidedNodeIds.contains(replica.node.id()) && replica.exceedsMaxLag();
+      if (lagging) {
+        replica.delayRejoin(context.scheduler.getNanos() + REJOIN_BACKOFF_NANOS);
+      }
+      if (replica.getMembership() == Membership.JOINING && (lagging || replica.isFailing())) {
         replica.abortJoining();
       }
     }
@@ -210,8 +224,8 @@ public final class InSyncTracker {
     for (ReplicaProgress replica : replicas) {
       if (!replica.isRequiredForCommit()
           && context.masterClient.hasResponsiveMaster()
-          && !avoidedNodeIds.contains(replica.node.id())
-          && replica.isCaughtUp(term.log.getDurableSeqNo(), term.log.getCommitPoint())) {
+          && replica.isCaughtUp(term.log.getDurableSeqNo(), term.log.getCommitPoint())
+          && (!avoidedNodeIds.contains(replica.node.id()) || canSlowCopyRejoin(replica))) {
         replica.startJoining(term.getRequiredSeqNo());
       }
       if (!replica.isOverdue()) {
@@ -319,16 +333,21 @@ public final class InSyncTracker {
         || replica.exceedsMaxLag();
   }
 
+  private boolean canSlowCopyRejoin(ReplicaProgress replica) {
+    return rejoinableReplicas.contains(replica)
+        && replica.isRejoinDue(context.scheduler.getNanos())
+        && context.peerProber.probePeer(replica.node) != PeerProber.Status.UNREACHABLE;
+  }
+
   /**
-   * Returns whether {@code copy} is active on a slow node that is not stopping, and one failure
+   * Returns whether {@code copy} is on a slow node that is not stopping, and one failure
    * could make the shard unavailable without it.
    */
   private static boolean needsSlowCopy(ClusterState state, ShardRouting routing, ShardCopy copy) {
-    List<ShardCopy> activeCopies = routing.listActiveCopies(state);
-    if (!activeCopies.contains(copy)
-        || requireNonNull(state.getNode(copy.nodeId())).shuttingDown()) {
+    if (requireNonNull(state.getNode(copy.nodeId())).shuttingDown()) {
       return false;
     }
+    List<ShardCopy> activeCopies = routing.listActiveCopies(state);
     Set<Long> replacedIds =
         activeCopies.stream().map(ShardCopy::replacedAllocationId).collect(Collectors.toSet());
     return activeCopies.stream()

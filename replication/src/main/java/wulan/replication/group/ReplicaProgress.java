@@ -85,6 +85,9 @@ public final class ReplicaProgress {
   /** When the silent copy may be removed; the maximum until the master has answered a report. */
   private long removalNanos = Long.MAX_VALUE;
 
+  /** The earliest time at which the copy may rejoin while its node is slow. */
+  private long rejoinNanos = Long.MIN_VALUE;
+
   private Mode mode = Mode.PROBING;
   private long session;
   private boolean matchedEmptyLog;
@@ -552,6 +555,14 @@ public final class ReplicaProgress {
 
   void scheduleRemoval(long newRemovalNanos) {
     removalNanos = newRemovalNanos;
+  }
+
+  void delayRejoin(long newRejoinNanos) {
+    rejoinNanos = newRejoinNanos;
+  }
+
+  boolean isRejoinDue(long nowNanos) {
+    return nowNanos >= rejoinNanos;
   }
 
   void cancelRemoval() {
