@@ -152,7 +152,7 @@ public final class NodeServices {
       replication = null;
       shardSearches = null;
       NodeReport report = new NodeReport(0, 0, runtime.getDisk().getUsage());
-      cluster.startService(0, () -> report);
+      cluster.startService(0, () -> report, () -> false);
     } else {
       replication =
           new ReplicationService(
@@ -177,7 +177,8 @@ public final class NodeServices {
               searchCounter,
               () -> stats.get().recoveryBytesSent() + stats.get().recoveryBytesReceived(),
               replication::recordSearchLatency);
-      cluster.startService(replication.getLogId(), replication::createNodeReport);
+      cluster.startService(
+          replication.getLogId(), replication::createNodeReport, replication::hasOpeningCopy);
     }
     new ProblemReporter(
             runtime.getIdentity(),

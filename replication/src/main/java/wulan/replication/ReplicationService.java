@@ -9,6 +9,7 @@ import wulan.engineapi.store.ShardStoreProvider;
 import wulan.replication.backup.BackupAccess;
 import wulan.replication.backup.LocalBackupAccess;
 import wulan.replication.protocol.ConversionLeaseRequest;
+import wulan.replication.protocol.CopyStats;
 import wulan.replication.shard.LocalCopies;
 import wulan.replication.shard.LocalCopy;
 import wulan.replication.shard.ReplayReporter;
@@ -93,6 +94,12 @@ public final class ReplicationService {
     }
     shardIds.sort(null);
     return shardIds;
+  }
+
+  /** Returns whether an assigned copy waits for its store to open. Data loop only. */
+  public boolean hasOpeningCopy() {
+    return copies.listCopies().stream()
+        .anyMatch(copy -> copy.getPhase() == CopyStats.Phase.OPENING);
   }
 
   public BackupAccess getBackupAccess() {

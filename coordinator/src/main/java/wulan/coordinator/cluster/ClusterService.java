@@ -3,6 +3,7 @@ package wulan.coordinator.cluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -94,9 +95,11 @@ public final class ClusterService {
    * disk, and then on the data loop twice a heartbeat. Blocks.
    *
    * @param logId the ID in the groups of the WAL, or 0 if they have none or the node has no WAL
+   * @param hasOpeningCopy called on the data loop; the disk is probed while it returns true
    */
-  public void startService(long logId, Supplier<NodeReport> reportSupplier) {
-    DelayMonitor monitor = new DelayMonitor(runtime, view, reportSupplier);
+  public void startService(
+      long logId, Supplier<NodeReport> reportSupplier, BooleanSupplier hasOpeningCopy) {
+    DelayMonitor monitor = new DelayMonitor(runtime, view, reportSupplier, hasOpeningCopy);
     delayNanos = monitor::getDelayNanos;
     try {
       membership.recordBoot(logId, monitor.createReport().walPosition(), dataNode);

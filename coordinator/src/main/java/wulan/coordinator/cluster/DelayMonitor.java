@@ -2,6 +2,7 @@ package wulan.coordinator.cluster;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import wulan.master.protocol.Heartbeat;
@@ -23,7 +24,12 @@ final class DelayMonitor {
   /** A delay is the maximum of this many samples. */
   private static final int WINDOW_SIZE = 3;
 
-  private record Sample(NodeReport report, long nanos, long loopDelayNanos, long syncDelayNanos) {}
+  private record Sample(
+      NodeReport report,
+      long nanos,
+      long loopDelayNanos,
+      long syncDelayNanos,
+      long pendingProbeNanos) {}
 
   private final Scheduler dataLoop;
   private final Supplier<NodeReport> reportSupplier;
@@ -40,14 +46,18 @@ final class DelayMonitor {
   private int stalledTickCount;
 
   /** Calls {@code reportSupplier} once inline, and later on the data loop. */
-  DelayMonitor(NodeRuntime runtime, ClusterView view, Supplier<NodeReport> reportSupplier) {
+  DelayMonitor(
+      NodeRuntime runtime,
+      ClusterView view,
+      Supplier<NodeReport> reportSupplier,
+      BooleanSupplier hasOpeningCopy) {
     this.dataLoop = runtime.getLane(Lane.Kind.DATA).scheduler();
     this.reportSupplier = reportSupplier;
-    this.diskProbe = new DiskProbe(runtime, view);
+    this.diskProbe = new DiskProbe(runtime, view, hasOpeningCopy);
     this.linkProbe = new LinkProbe(runtime);
     this.isolationProbe = new IsolationProbe(runtime);
     this.startNanos = dataLoop.getNanos();
-    this.samples = List.of(new Sample(reportSupplier.get(), startNanos, 0, 0));
+    this.samples = List.of(new Sample(reportSupplier.get(), startNanos, 0, 0, 0));
   }
 
   /** Callable from any thread. */
@@ -73,13 +83,14 @@ final class DelayMonitor {
 
   /** Returns the latest report of the node's services, with the delays. */
   NodeReport createReport() {
-    NodeReport report = samples.getLast().report();
+    Sample latest = samples.getLast();
+    NodeReport report = latest.report();
     // A late data loop has an outdated list.
     List<NodeIdentity> silentReplicas =
         getLoopDelayNanos() < Heartbeat.INTERVAL_NANOS ? report.unreachablePeers() : List.of();
     return new NodeReport(
         report.walPosition(),
-        report.oldestPendingSyncNanos(),
+        Math.max(report.oldestPendingSyncNanos(), latest.pendingProbeNanos()),
         report.diskUsage(),
         Math.max(getDelayNanos(), linkProbe.getDelayNanos()),
         stalledTickCount * Heartbeat.INTERVAL_NANOS,
@@ -115,7 +126,8 @@ final class DelayMonitor {
             report,
             dataLoop.getNanos(),
             computeOverdueNanos(window.getLast()),
-            Math.max(report.oldestPendingSyncNanos(), diskProbe.measureSyncNanos())));
+            Math.max(report.oldestPendingSyncNanos(), diskProbe.measureSyncNanos()),
+            diskProbe.getPendingSyncNanos()));
     samples = window.subList(Math.max(0, window.size() - WINDOW_SIZE), window.size());
   }
 }

@@ -145,7 +145,8 @@ final class ControlPlaneCluster {
           0,
           () ->
               new NodeReport(
-                  walPosition, pendingSyncNanos, new Disk.Usage(100, 50), 0, 0, unreachablePeers));
+                  walPosition, pendingSyncNanos, new Disk.Usage(100, 50), 0, 0, unreachablePeers),
+          () -> false);
     }
 
     void restartNode() {

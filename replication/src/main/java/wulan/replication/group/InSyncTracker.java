@@ -67,7 +67,9 @@ public final class InSyncTracker {
   /** The slow and stopping nodes whose copies the shard can do without. */
   private Set<NodeId> avoidedNodeIds = Set.of();
 
-  /** The copies on {@link #avoidedNodeIds} that may rejoin, because the shard has too few others. */
+  /**
+   * The copies on {@link #avoidedNodeIds} that may rejoin, because the shard has too few others.
+   */
   private final List<ReplicaProgress> rejoinableReplicas = new ArrayList<>();
 
   private ShardRouting routing = ShardRouting.UNASSIGNED;
@@ -340,8 +342,8 @@ public final class InSyncTracker {
   }
 
   /**
-   * Returns whether {@code copy} is on a slow node that is not stopping, and one failure
-   * could make the shard unavailable without it.
+   * Returns whether {@code copy} is on a slow node that is not stopping, and one failure could make
+   * the shard unavailable without it.
    */
   private static boolean needsSlowCopy(ClusterState state, ShardRouting routing, ShardCopy copy) {
     if (requireNonNull(state.getNode(copy.nodeId())).shuttingDown()) {
