@@ -56,6 +56,8 @@ final class RaftStorage {
 
   private boolean dirty;
   private boolean rewriteNeeded = true;
+  private boolean mirroringEnabled;
+  private boolean hasStartedWrite;
   private boolean writing;
   private long writeStartNanos;
   private List<Runnable> currentWaiters = new ArrayList<>();
@@ -75,6 +77,21 @@ final class RaftStorage {
     witnesses = new WitnessSet(targets.witnesses(), targets.writeQuorum());
     syncedSequence = sequence;
     // durableIndex stays 0 until the first write: the last record may lack its mark.
+    runtime.getFormat().addVersionListener(() -> scheduler.executeTask(this::requestMirroring));
+  }
+
+  /**
+   * An idle cluster would never rewrite the file. The first write of a process does so anyway, and
+   * must wait for the voter's admission.
+   */
+  private void requestMirroring() {
+    if (hasStartedWrite && !mirroringEnabled && isMirroringSupported()) {
+      markDirty();
+    }
+  }
+
+  private boolean isMirroringSupported() {
+    return Feature.LOG_REDUNDANCY.isEnabled(runtime.getFormat().getVersion());
   }
 
   static FrameFile<LogRecord> openFile(Disk dataDirectory) throws IOException {
@@ -240,7 +257,9 @@ final class RaftStorage {
     writeStartNanos = scheduler.getNanos();
     currentWaiters = nextWaiters;
     nextWaiters = new ArrayList<>();
-    if (Feature.LOG_REDUNDANCY.isEnabled(runtime.getFormat().getVersion())) {
+    hasStartedWrite = true;
+    if (isMirroringSupported()) {
+      mirroringEnabled = true;
       file.enableMirroring();
     }
     boolean rewrite = rewriteNeeded || file.isMirroringPending();

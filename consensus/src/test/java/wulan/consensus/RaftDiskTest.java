@@ -140,6 +140,23 @@ class RaftDiskTest {
   }
 
   @Test
+  void finalizationMirrorsAnIdleLog() throws IOException {
+    Simulation simulation = new Simulation(1);
+    SimulatedMachine machine = simulation.addMachine("voter");
+    NodeRuntime runtime = machine.startProcess();
+    RaftStorage storage = new RaftStorage(runtime, () -> {});
+    storage.putEntry(new LogEntry(1, 1, null, new byte[100]));
+    simulation.runUntil(storage::isDurable, RaftGroup.TIMEOUT_NANOS);
+
+    runtime.getFormat().raiseVersion(1, FormatVersions.getLatest());
+    simulation.runFor(Nanos.ofSeconds(1));
+
+    machine.killProcess();
+    SimulatedDisk.corruptByte(machine.getDisk().getRoot().openDirectory("raft").openFile("log"), 20);
+    assertThat(new RaftStorage(machine.startProcess(), () -> {}).isDamaged()).isFalse();
+  }
+
+  @Test
   void soleVoterRestartsAndCommitsOnADiskThatStaysFull() {
     RaftGroup group = new RaftGroup(1, 1, 0);
     group.commitEntry("before");

@@ -13,6 +13,7 @@ import wulan.runtime.ShardId;
 import wulan.runtime.codec.BinaryWriter;
 import wulan.runtime.codec.Codec;
 import wulan.runtime.codec.RecordCodec;
+import wulan.runtime.codec.Feature;
 import wulan.runtime.disk.NodeFormat;
 import wulan.runtime.network.Lane;
 import wulan.runtime.task.Scheduler;
@@ -63,6 +64,17 @@ public final class NodeLog {
   /** Returns whether the replay has found neither corruption nor a record of {@code shardId}. */
   public boolean isAbsentFromIntactWal(ShardId shardId) {
     return !hasReplayedRecords(shardId) && replay.getCorruptRanges().isEmpty();
+  }
+
+  /** Returns whether the groups that the WAL writes from now on have parity. */
+  public boolean writesParity() {
+    return Feature.LOG_REDUNDANCY.isEnabled(format.getVersion());
+  }
+
+  /** Returns whether this process can have read or written a group without parity. */
+  public boolean mayHaveGroupsWithoutParity() {
+    int previousVersion = format.getPreviousVersion();
+    return !writesParity() || (previousVersion != 0 && !Feature.LOG_REDUNDANCY.isEnabled(previousVersion));
   }
 
   /** See {@link NodeFormat#getPreviousVersion}. */

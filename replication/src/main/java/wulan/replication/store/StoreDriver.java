@@ -66,6 +66,12 @@ public final class StoreDriver implements StoreApplier.Owner {
   private long flushTarget = -1;
   private long unflushedBytes;
 
+  /**
+   * The last operation that can be in a WAL group without parity: {@link Long#MAX_VALUE} until the
+   * WAL writes parity, and -1 once their flush is requested.
+   */
+  private long unprotectedSeqNo;
+
   /** The size of the operations that the running or a refused commit was to store. */
   private long committingBytes;
 
@@ -100,6 +106,7 @@ public final class StoreDriver implements StoreApplier.Owner {
     this.listener = listener;
     this.maxUnflushedNanos =
         context.scheduler.getRandom().nextLong(MIN_UNFLUSHED_NANOS, MAX_UNFLUSHED_NANOS);
+    this.unprotectedSeqNo = context.nodeLog.mayHaveGroupsWithoutParity() ? Long.MAX_VALUE : -1;
     this.applier = new StoreApplier(context, log, index, this);
     this.losses = new LossMonitor(context, shardId, store, this);
   }
@@ -180,10 +187,22 @@ public final class StoreDriver implements StoreApplier.Owner {
             || context.diskMonitor.isAtFloodStage())) {
       requestFlush();
     }
+    flushUnprotectedOperations();
     commitDue = !committing && store.isCommitDue();
     startMaintenance();
     losses.handleTick(nowNanos);
     checkFaults();
+  }
+
+  /** After the finalization, no acknowledged write may depend on a WAL group without parity. */
+  private void flushUnprotectedOperations() {
+    if (unprotectedSeqNo >= 0 && context.nodeLog.writesParity()) {
+      unprotectedSeqNo = Math.min(unprotectedSeqNo, log.getLastSeqNo());
+      if (unprotectedSeqNo >= 0 && log.getCommitPoint() >= unprotectedSeqNo) {
+        unprotectedSeqNo = -1;
+        requestFlush();
+      }
+    }
   }
 
   /** Starts or schedules whatever work is due. Call it when the commit point has risen. */

@@ -2,6 +2,8 @@ package wulan.runtime.disk;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.random.RandomGenerator;
 import wulan.runtime.Ids;
 import wulan.runtime.NodeId;
@@ -19,6 +21,7 @@ import wulan.runtime.codec.FormatVersions;
 public final class NodeFormat {
   private final MirroredRecordFile<BootRecord> file;
   private final int previousVersion;
+  private final List<Runnable> versionListeners = new CopyOnWriteArrayList<>();
   private volatile BootRecord record;
   private volatile long boundClusterUuid;
 
@@ -68,6 +71,11 @@ public final class NodeFormat {
     return record.formatClusterUuid() != 0;
   }
 
+  /** Runs {@code listener} after each stored version, on the thread that has raised it. */
+  public void addVersionListener(Runnable listener) {
+    versionListeners.add(listener);
+  }
+
   /** Names the cluster that the data directory belongs to. */
   public void bindCluster(long clusterUuid) {
     boundClusterUuid = clusterUuid;
@@ -99,6 +107,7 @@ public final class NodeFormat {
       BootRecord raised = new BootRecord(record.nodeId(), record.bootCount(), version, clusterUuid);
       file.writeRecord(raised, version);
       record = raised;
+      versionListeners.forEach(Runnable::run);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
