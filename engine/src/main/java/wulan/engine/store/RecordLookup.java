@@ -13,6 +13,7 @@ import wulan.engineapi.source.ValueSelector;
 import wulan.engineapi.store.CorruptRecordException;
 import wulan.engineapi.store.LostDocumentException;
 import wulan.engineapi.store.Operation;
+import wulan.engineapi.store.ReadFailedException;
 import wulan.engineapi.store.ShardStore;
 import wulan.engineapi.store.StoredDocument;
 
@@ -28,7 +29,7 @@ record RecordLookup(StoreState state) {
   @Nullable StoredDocument findReplacedVersion(String id) throws IOException {
     try {
       return getDocument(id, false);
-    } catch (CorruptRecordException exception) {
+    } catch (CorruptRecordException | ReadFailedException exception) {
       try (SegmentList segments = state.acquireSegments()) {
         SegmentList.Location location =
             state.isSoleCopy() || exception instanceof LostDocumentException
@@ -64,6 +65,15 @@ record RecordLookup(StoreState state) {
 
   /** {@code selector} is null if the source is not requested. */
   @Nullable Operation readLatest(String id, @Nullable ValueSelector selector) throws IOException {
+    try {
+      return readLatestRecord(id, selector);
+    } catch (ReadFailedException exception) {
+      throw new ReadFailedException(
+          "document [%s] is unreadable: %s".formatted(id, exception.getMessage()), exception);
+    }
+  }
+
+  private @Nullable Operation readLatestRecord(String id, @Nullable ValueSelector selector) throws IOException {
     while (true) {
       try (SegmentList segments = state.acquireSegments()) {
         SegmentList.Location location = segments.findRecord(id);

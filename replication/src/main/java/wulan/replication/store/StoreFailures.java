@@ -20,7 +20,7 @@ public final class StoreFailures {
   static final String CORRUPT_RECORD = ShardFailures.CORRUPT_RECORD;
 
   /** A read of a store file has failed, and a later one can succeed. */
-  static final String READ_FAILED = "read_failed_exception";
+  static final String READ_FAILED = ShardFailures.READ_FAILED;
 
   /** The store has declined the work, and is intact. */
   public static final String REFUSED = "store_refused_exception";

@@ -1,0 +1,66 @@
+package wulan.engine.store;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static wulan.engine.store.ListingHistory.INDEX;
+import static wulan.engine.store.TestIndices.SHARD_ID;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import wulan.engineapi.store.ReadFailedException;
+import wulan.engineapi.store.ShardStore;
+
+/** The second record of the only segment of a sole copy cannot be read. */
+class UnreadableRecordTest {
+  private static final String FIRST_SOURCE = "{\"price\":1}";
+
+  private LuceneStoreProvider provider;
+  private FaultyDirectory directory;
+  private ShardStore store;
+
+  @BeforeEach
+  void createStore(@TempDir Path root) throws IOException {
+    provider = TestIndices.createProvider(root, path -> directory = new FaultyDirectory(path));
+    store = provider.openStore(SHARD_ID, INDEX);
+    applyWrite(0, "intact", FIRST_SOURCE);
+    applyWrite(1, "damaged", "{\"price\":2}");
+    store.commitStore(new byte[0]);
+    store.close();
+    store = provider.openStore(SHARD_ID, INDEX);
+    store.setSoleCopy(true);
+    String segmentName =
+        directory.listFiles().stream().filter(name -> name.startsWith("segment")).findAny().orElseThrow();
+    long recordOffset =
+        Files.readString(directory.getPath().resolve(segmentName), ISO_8859_1).indexOf(FIRST_SOURCE)
+            + (long) FIRST_SOURCE.length();
+    directory.isUnreadable = (name, offset) -> name.equals(segmentName) && offset == recordOffset;
+  }
+
+  @AfterEach
+  void closeProvider() throws IOException {
+    provider.close();
+  }
+
+  @Test
+  void soleCopyReplacesAnUnreadableDocument() throws IOException {
+    assertThatThrownBy(() -> store.getDocument("damaged", true))
+        .isInstanceOf(ReadFailedException.class)
+        .hasMessageContaining("[damaged]");
+
+    assertThat(store.findReplacedVersion("damaged").seqNo()).isEqualTo(1);
+    applyWrite(2, "damaged", FIRST_SOURCE);
+
+    assertThat(store.getDocument("damaged", true).seqNo()).isEqualTo(2);
+  }
+
+  private void applyWrite(long seqNo, String id, String source) throws IOException {
+    store.applyOperations(INDEX, List.of(TestIndices.createOperation(INDEX, seqNo, id, source)));
+  }
+}
