@@ -111,7 +111,7 @@ public final class LuceneShardStore implements ShardStore {
             compactor,
             collector,
             nodeMaintenance.getBudget(),
-            this::recommitIdleStore);
+            this::commitRepair);
     maintenance =
         nodeMaintenance.registerShard(
             files.getDirectory(),
@@ -381,6 +381,10 @@ public final class LuceneShardStore implements ShardStore {
           files.close();
           closeListener.accept(this);
         });
+  }
+
+  private void commitRepair() throws IOException {
+    committer.commitRepair();
   }
 
   private void recommitIdleStore() throws IOException {

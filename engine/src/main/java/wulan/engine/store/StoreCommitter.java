@@ -30,6 +30,9 @@ final class StoreCommitter {
   /** {@link Checkpoint#replacedBytes} of the last commit, which has deleted those files. */
   private volatile long committedReplacedBytes;
 
+  /** Whether the last commit can have a damaged file that has been rewritten since. */
+  private volatile boolean repairUncommitted;
+
   StoreCommitter(
       StoreState state,
       StoreFiles files,
@@ -49,7 +52,7 @@ final class StoreCommitter {
   boolean isCommitDue() {
     long replacedBytes = state.getReplacedBytes() - committedReplacedBytes;
     return state.getHealth().isOpen()
-        && (state.getUncommittedValueBytes() > MAX_UNCOMMITTED_VALUE_BYTES
+        && ((repairUncommitted && !state.isCatchingUp()) || state.getUncommittedValueBytes() > MAX_UNCOMMITTED_VALUE_BYTES
             || (replacedBytes > limits.getMinReplacedBytes()
                 && replacedBytes > MAX_REPLACED_SHARE * state.peekSegments().computeSizeBytes()));
   }
@@ -98,6 +101,14 @@ final class StoreCommitter {
     }
   }
 
+  /** Commits a repair at once if the store is idle, and otherwise makes a commit due. */
+  void commitRepair() throws IOException {
+    synchronized (commitLock) {
+      repairUncommitted = true;
+      recommitIdleStore();
+    }
+  }
+
   /** Flushes, and commits if {@code condition} holds and no catch-up runs. Returns whether so. */
   private boolean commitIf(Predicate<Checkpoint> condition, Supplier<byte[]> metadata)
       throws IOException {
@@ -118,6 +129,7 @@ final class StoreCommitter {
               state.getNextOrigin().get(),
               checkpoint.garbageBytes()));
       committedReplacedBytes = checkpoint.replacedBytes() + flushed.replacedBytes();
+      repairUncommitted = false;
       return true;
     } catch (StoreRefusedException refusal) {
       throw refusal;

@@ -16,6 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import wulan.engineapi.store.ReadFailedException;
 import wulan.engineapi.store.ShardStore;
+import wulan.runtime.budget.BackgroundBudget;
+import wulan.runtime.codec.FormatVersions;
 
 /** The second record of the only segment of a sole copy cannot be read. */
 class UnreadableRecordTest {
@@ -27,7 +29,13 @@ class UnreadableRecordTest {
 
   @BeforeEach
   void createStore(@TempDir Path root) throws IOException {
-    provider = TestIndices.createProvider(root, path -> directory = new FaultyDirectory(path));
+    // With value files of 8 MiB, the size of a replaced segment does not make a commit due.
+    StoreMaintenance maintenance =
+        new StoreMaintenance(
+            new StoreLimits(512 << 20, 64 << 20, 2048, 2048, 256 << 20, 8 << 20),
+            FormatVersions::getLatest,
+            new BackgroundBudget(System::nanoTime));
+    provider = new LuceneStoreProvider(root, TestIndices.SCHEMAS, maintenance, path -> directory = new FaultyDirectory(path));
     store = provider.openStore(SHARD_ID, INDEX);
     applyWrite(0, "intact", FIRST_SOURCE);
     applyWrite(1, "damaged", "{\"price\":2}");
@@ -58,6 +66,21 @@ class UnreadableRecordTest {
     applyWrite(2, "damaged", FIRST_SOURCE);
 
     assertThat(store.getDocument("damaged", true).seqNo()).isEqualTo(2);
+  }
+
+  @Test
+  void rewriteOfAnUnreadableFileMakesACommitDue() throws IOException {
+    applyWrite(2, "damaged", FIRST_SOURCE);
+    assertThat(store.isCommitDue()).isFalse();
+
+    store.pinLastCommit().close();
+
+    assertThat(store.isCommitDue()).isTrue();
+    store.commitStore(new byte[0]);
+    store.refreshReader();
+    store.pinLastCommit().close();
+    assertThat(store.findFault()).isNull();
+    assertThat(store.isCommitDue()).isFalse();
   }
 
   private void applyWrite(long seqNo, String id, String source) throws IOException {
