@@ -8,6 +8,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.runtime.disk.Disk;
 import wulan.runtime.disk.RecordFile;
 import wulan.simulation.SimulatedDisk;
@@ -165,6 +166,17 @@ final class MembershipFileTest {
     assertThat(recordBoot(4096)).endsWith(4096L);
     SimulatedDisk.corruptByte(openClusterDirectory().openFile(name), 8);
     assertThat(recordBoot(8192)).endsWith(4096L, 8192L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The mirror lacks the processes of an earlier release after a rollback.",
+      withExceptions = AssertionError.class)
+  void keepsARolledBackProcessIfTheMembershipFileIsCorrupt() throws IOException {
+    recordBootWithoutHistory();
+    SimulatedDisk.corruptByte(openClusterDirectory().openFile("membership"), 8);
+
+    assertThat(recordBoot(8192)).containsExactly(8192L, 8192L);
   }
 
   /** Adds a process of release 0.2.0, which updates only the membership file. */
