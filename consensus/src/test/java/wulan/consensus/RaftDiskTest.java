@@ -152,7 +152,8 @@ class RaftDiskTest {
     simulation.runFor(Nanos.ofSeconds(1));
 
     machine.killProcess();
-    SimulatedDisk.corruptByte(machine.getDisk().getRoot().openDirectory("raft").openFile("log"), 20);
+    SimulatedDisk.corruptByte(
+        machine.getDisk().getRoot().openDirectory("raft").openFile("log"), 20);
     assertThat(new RaftStorage(machine.startProcess(), () -> {}).isDamaged()).isFalse();
   }
 

@@ -1,5 +1,6 @@
 package wulan.replication;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -7,8 +8,6 @@ import org.junit.jupiter.api.Test;
 import wulan.runtime.disk.Disk;
 import wulan.runtime.disk.DiskFile;
 import wulan.simulation.SimulatedDisk;
-
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 final class FinalizationFlushTest {
   private static final String DOCUMENT_ID = "before-the-finalization";

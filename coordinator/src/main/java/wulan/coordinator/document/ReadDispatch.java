@@ -122,7 +122,8 @@ final class ReadDispatch extends PrimaryDispatch<DocumentRead, GetResponse> {
         removeSentItems(batch);
       }
       case GetResponse.Failed(Failure failure)
-          when failure.type().equals(ShardFailures.CORRUPT_RECORD) || failure.type().equals(ShardFailures.READ_FAILED) ->
+          when failure.type().equals(ShardFailures.CORRUPT_RECORD)
+              || failure.type().equals(ShardFailures.READ_FAILED) ->
           isolateCorruptItem(batch, failure);
       case GetResponse.Failed(Failure failure) -> handleRefusal(batch, failure);
     }
@@ -133,7 +134,10 @@ final class ReadDispatch extends PrimaryDispatch<DocumentRead, GetResponse> {
         batch.items.size(), maxItemCounts.getOrDefault(batch.shardId, batch.items.size()));
   }
 
-  /** One corrupt or unreadable document fails a whole attempt, so attempts are halved until it is alone. */
+  /**
+   * One corrupt or unreadable document fails a whole attempt, so attempts are halved until it is
+   * alone.
+   */
   private void isolateCorruptItem(ShardBatch<DocumentRead> batch, Failure failure) {
     int sentCount = countSentItems(batch);
     if (sentCount > 1) {

@@ -73,7 +73,8 @@ record RecordLookup(StoreState state) {
     }
   }
 
-  private @Nullable Operation readLatestRecord(String id, @Nullable ValueSelector selector) throws IOException {
+  private @Nullable Operation readLatestRecord(String id, @Nullable ValueSelector selector)
+      throws IOException {
     while (true) {
       try (SegmentList segments = state.acquireSegments()) {
         SegmentList.Location location = segments.findRecord(id);

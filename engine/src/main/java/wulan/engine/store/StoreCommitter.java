@@ -52,7 +52,8 @@ final class StoreCommitter {
   boolean isCommitDue() {
     long replacedBytes = state.getReplacedBytes() - committedReplacedBytes;
     return state.getHealth().isOpen()
-        && ((repairUncommitted && !state.isCatchingUp()) || state.getUncommittedValueBytes() > MAX_UNCOMMITTED_VALUE_BYTES
+        && ((repairUncommitted && !state.isCatchingUp())
+            || state.getUncommittedValueBytes() > MAX_UNCOMMITTED_VALUE_BYTES
             || (replacedBytes > limits.getMinReplacedBytes()
                 && replacedBytes > MAX_REPLACED_SHARE * state.peekSegments().computeSizeBytes()));
   }

@@ -29,7 +29,8 @@ import wulan.runtime.disk.CorruptDataException;
  * Checks a store's committed files on the disk, and rewrites the damaged ones. A file is damaged if
  * it fails its checksum outside the blocks of its index and tables. Thread-safe.
  *
- * @param recommit commits again if the store has applied no operation since its last commit, and otherwise makes a commit due
+ * @param recommit commits again if the store has applied no operation since its last commit, and
+ *     otherwise makes a commit due
  */
 record StoreVerifier(
     StoreDirectory directory,

@@ -35,7 +35,9 @@ class UnreadableRecordTest {
             new StoreLimits(512 << 20, 64 << 20, 2048, 2048, 256 << 20, 8 << 20),
             FormatVersions::getLatest,
             new BackgroundBudget(System::nanoTime));
-    provider = new LuceneStoreProvider(root, TestIndices.SCHEMAS, maintenance, path -> directory = new FaultyDirectory(path));
+    provider =
+        new LuceneStoreProvider(
+            root, TestIndices.SCHEMAS, maintenance, path -> directory = new FaultyDirectory(path));
     store = provider.openStore(SHARD_ID, INDEX);
     applyWrite(0, "intact", FIRST_SOURCE);
     applyWrite(1, "damaged", "{\"price\":2}");
@@ -44,7 +46,10 @@ class UnreadableRecordTest {
     store = provider.openStore(SHARD_ID, INDEX);
     store.setSoleCopy(true);
     String segmentName =
-        directory.listFiles().stream().filter(name -> name.startsWith("segment")).findAny().orElseThrow();
+        directory.listFiles().stream()
+            .filter(name -> name.startsWith("segment"))
+            .findAny()
+            .orElseThrow();
     long recordOffset =
         Files.readString(directory.getPath().resolve(segmentName), ISO_8859_1).indexOf(FIRST_SOURCE)
             + (long) FIRST_SOURCE.length();

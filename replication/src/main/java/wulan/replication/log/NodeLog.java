@@ -12,8 +12,8 @@ import wulan.runtime.NodeRuntime;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.BinaryWriter;
 import wulan.runtime.codec.Codec;
-import wulan.runtime.codec.RecordCodec;
 import wulan.runtime.codec.Feature;
+import wulan.runtime.codec.RecordCodec;
 import wulan.runtime.disk.NodeFormat;
 import wulan.runtime.network.Lane;
 import wulan.runtime.task.Scheduler;
@@ -74,7 +74,8 @@ public final class NodeLog {
   /** Returns whether this process can have read or written a group without parity. */
   public boolean mayHaveGroupsWithoutParity() {
     int previousVersion = format.getPreviousVersion();
-    return !writesParity() || (previousVersion != 0 && !Feature.LOG_REDUNDANCY.isEnabled(previousVersion));
+    return !writesParity()
+        || (previousVersion != 0 && !Feature.LOG_REDUNDANCY.isEnabled(previousVersion));
   }
 
   /** See {@link NodeFormat#getPreviousVersion}. */

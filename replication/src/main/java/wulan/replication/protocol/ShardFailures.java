@@ -23,7 +23,9 @@ public final class ShardFailures {
   /** One document is corrupt, and the copy can serve the others. */
   public static final String CORRUPT_RECORD = "corrupt_index_exception";
 
-  /** A read of the last active copy has failed, and the copy may be able to serve other documents. */
+  /**
+   * A read of the last active copy has failed, and the copy may be able to serve other documents.
+   */
   public static final String READ_FAILED = "read_failed_exception";
 
   private ShardFailures() {}

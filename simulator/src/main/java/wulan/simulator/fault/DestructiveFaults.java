@@ -197,7 +197,9 @@ final class DestructiveFaults {
     long offset = random.nextLong(blockCount) * BLOCK_BYTES + random.nextInt(64);
     // The parity of a group restores one block, and three adjacent ones mostly have two of a group.
     int corruptCount = exceedsRedundancy(offset) ? 3 : 1;
-    for (int count = 0; count < corruptCount && offset < file.getSize(); count++, offset += BLOCK_BYTES) {
+    for (int count = 0;
+        count < corruptCount && offset < file.getSize();
+        count++, offset += BLOCK_BYTES) {
       SimulatedDisk.corruptByte(file, offset);
     }
     long durableSegment = Positions.getSegment(replication.createNodeReport().walPosition());
@@ -238,7 +240,9 @@ final class DestructiveFaults {
     long offset = random.nextLong(length);
     SimulatedDisk.corruptByte(file, offset);
     // The Raft log has a copy of each block in the adjacent one.
-    if (directoryName.equals("raft") && exceedsRedundancy(offset) && (offset ^ BLOCK_BYTES) < content.length) {
+    if (directoryName.equals("raft")
+        && exceedsRedundancy(offset)
+        && (offset ^ BLOCK_BYTES) < content.length) {
       SimulatedDisk.corruptByte(file, offset ^ BLOCK_BYTES);
     }
     return new Replacement(disk, true);
