@@ -42,6 +42,8 @@ So the monitor thread reports what a task has allocated to the call's sender, af
 recent report is not hedged. If the task and the old generation have both grown by an eighth of the heap, and that is over half full, the report says that the call endangers the node. The loss
 of such a call is a 500, which neither the coordinator nor a client retries. Every other loss is retried as before.
 
+Only what the task has allocated since its last check counts, and a later report withdraws the danger; see [the bug](../bugs/search/failover-blamed-a-search.md).
+
 To test this, a build was patched so that one search exhausts the heap inside the JDK, on a shard with three copies. With a first report after 1 MB, a coordinator without a copy lost one node in 3 of 3 runs. One that
 ran the search itself lost all three in 4 runs, and a trace of a later run had its first report only after 50 ms. With 128 KB it lost one node in 4 of 4 runs.
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static wulan.coordinator.search.SimulatedSearchCluster.createPageRequest;
 
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.api.search.SearchResponse;
@@ -51,6 +52,7 @@ class FatalSearchTest {
   private final SimulatedSearchCluster cluster =
       new SimulatedSearchCluster(1, 3, _ -> List.of(0, 1, 2));
   private int exitCount;
+  private BiConsumer<FakeHeap, HeapGuard> beforeExit = (_, _) -> {};
 
   /** Each of the first {@code maxExitCount} nodes exits one second after its search has begun. */
   private SearchResponse searchUntilExit(int maxExitCount, long allocatedBytes, long keptBytes) {
@@ -67,6 +69,7 @@ class FatalSearchTest {
               heap.allocatedBytes = allocatedBytes;
               heap.tenuredBytes = keptBytes;
               guard.checkHeap(0);
+              beforeExit.accept(heap, guard);
               node.machine.prolongCurrentTask(Nanos.ofSeconds(60));
               cluster.simulation.scheduleEvent(Nanos.ofSeconds(1), node.machine::killProcess);
             }
@@ -93,6 +96,29 @@ class FatalSearchTest {
     assertThatThrownBy(() -> searchUntilExit(3, 1, 0)).isInstanceOf(WulanException.class);
 
     assertThat(exitCount).isOne();
+  }
+
+  @Test
+  void retriesASearchThatTheGuardCanStopWhileOtherWorkFillsTheHeap() {
+    beforeExit =
+        (heap, guard) -> {
+          heap.allocatedBytes += 500 * MEBIBYTE;
+          guard.checkTask();
+          guard.checkHeap(0);
+        };
+
+    assertThat(searchUntilExit(1, 100 * MEBIBYTE, 800 * MEBIBYTE).failures()).isEmpty();
+  }
+
+  @Test
+  void retriesASearchAfterACollectionHasFreedTheHeap() {
+    beforeExit =
+        (heap, guard) -> {
+          heap.tenuredBytes = 100 * MEBIBYTE;
+          guard.checkHeap(0);
+        };
+
+    assertThat(searchUntilExit(1, 800 * MEBIBYTE, 800 * MEBIBYTE).failures()).isEmpty();
   }
 
   @Test

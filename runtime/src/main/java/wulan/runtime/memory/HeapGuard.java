@@ -88,9 +88,13 @@ public final class HeapGuard {
     final Consumer<HeapUsage> listener;
     volatile boolean rejected;
 
+    /** What the task had allocated at its last observed call of {@link #checkTask}. */
+    volatile long checkedBytes;
+
     // Monitor thread only.
     long startTenuredBytes = -1;
     long reportedBytes;
+    boolean reportedDanger;
 
     Task(long startAllocatedBytes, Consumer<HeapUsage> listener) {
       this.startAllocatedBytes = startAllocatedBytes;
@@ -104,11 +108,11 @@ public final class HeapGuard {
   private final Set<TaskSlot> slots = ConcurrentHashMap.newKeySet();
   private volatile @Nullable Heap heap;
 
-  /** Whether a task may have to wait or fail. */
+  /** Whether a task is large, or may have to wait or fail. */
   private volatile boolean alerted;
 
-  /** Whether large tasks wait. Guarded by {@code this}. */
-  private boolean pausing;
+  /** Whether large tasks wait. Written under the lock of {@code this}. */
+  private volatile boolean pausing;
 
   private volatile boolean full;
 
@@ -174,14 +178,18 @@ public final class HeapGuard {
 
   /**
    * Lets the calling thread's task wait or fail with a 429, which each later call repeats. While
-   * the heap has room, this reads one field.
+   * the heap has room and no task is large, this reads one field.
    */
   public void checkTask() {
     if (alerted) {
       TaskSlot slot = SLOT.get();
       Task task = slot.task;
-      if (task != null && isLarge(sampleTask(slot, task))) {
-        awaitDecision(task);
+      if (task != null) {
+        Sample sample = sampleTask(slot, task);
+        task.checkedBytes = sample.allocatedBytes;
+        if (task.rejected || (pausing && isLarge(sample))) {
+          awaitDecision(task);
+        }
       }
     }
   }
@@ -206,8 +214,9 @@ public final class HeapGuard {
         rejectLargestTasks();
       }
       setPausing(full);
-    } else if (alerted && !full && samples.stream().noneMatch(sample -> sample.task.rejected)) {
-      alerted = false;
+    } else {
+      alerted =
+          full || samples.stream().anyMatch(sample -> sample.task.rejected || isLarge(sample));
     }
     return !samples.isEmpty();
   }
@@ -252,19 +261,25 @@ public final class HeapGuard {
     return !sample.task.rejected && isLarge(sample);
   }
 
+  /**
+   * A task that keeps calling {@link #checkTask} is stopped before it exhausts the heap, so only
+   * what it has allocated since its last call can endanger the node.
+   */
   private void reportUsage(Sample sample, long tenuredBytes, long capacityBytes) {
     Task task = sample.task;
     if (task.startTenuredBytes < 0) {
       task.startTenuredBytes = previousTenuredBytes;
     }
     task.startTenuredBytes = Math.min(task.startTenuredBytes, tenuredBytes);
-    if (sample.allocatedBytes - task.reportedBytes >= REPORTED_BYTES) {
+    long growthBytes =
+        Math.min(sample.allocatedBytes - task.checkedBytes, tenuredBytes - task.startTenuredBytes);
+    boolean endangersNode =
+        growthBytes > capacityBytes / DANGER_DIVISOR && tenuredBytes > capacityBytes / 2;
+    if (sample.allocatedBytes - task.reportedBytes >= REPORTED_BYTES
+        || endangersNode != task.reportedDanger) {
       task.reportedBytes = sample.allocatedBytes;
-      long growthBytes = Math.min(sample.allocatedBytes, tenuredBytes - task.startTenuredBytes);
-      task.listener.accept(
-          new HeapUsage(
-              sample.allocatedBytes,
-              growthBytes > capacityBytes / DANGER_DIVISOR && tenuredBytes > capacityBytes / 2));
+      task.reportedDanger = endangersNode;
+      task.listener.accept(new HeapUsage(sample.allocatedBytes, endangersNode));
     }
   }
 

@@ -179,7 +179,10 @@ public final class Rpc {
     }
 
     void recordUsage(HeapUsage usage) {
-      endangersNode |= usage.endangersNode();
+      if (endangersNode && !usage.endangersNode()) {
+        reportValidityNanos = 0;
+      }
+      endangersNode = usage.endangersNode();
       reportNanos = scheduler.getNanos();
       long validityNanos =
           endangersNode
