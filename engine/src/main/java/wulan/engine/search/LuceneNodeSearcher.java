@@ -404,12 +404,17 @@ public final class LuceneNodeSearcher implements NodeSearcher {
 
   private List<Suggestion> computeSuggestions(
       ShardSearchRequest job, Preparation preparation, List<Shard> shards) throws IOException {
-    return new IndexSuggester(preparation.getQueries(shards.getFirst()).compiler())
-        .computeSuggestions(
-            job.body().suggesters(),
-            confineShards(job, shards, _ -> true).stream()
-                .map(LuceneNodeSearcher::getSnapshot)
-                .toList());
+    // Suggestions are computed from all shards together, so those are one item.
+    return BlockCacheBatches.processItems(
+        List.of(shards),
+        _ -> 0,
+        _ ->
+            new IndexSuggester(preparation.getQueries(shards.getFirst()).compiler())
+                .computeSuggestions(
+                    job.body().suggesters(),
+                    confineShards(job, shards, _ -> true).stream()
+                        .map(LuceneNodeSearcher::getSnapshot)
+                        .toList()));
   }
 
   /** The group's first copy decides whether the search is in the sample of all of them. */
@@ -436,14 +441,21 @@ public final class LuceneNodeSearcher implements NodeSearcher {
     return runTask(
         shards,
         checkDeadline,
-        () -> {
-          List<Shard> confinedShards =
-              confineShards(
-                  job,
-                  shards,
-                  shard -> hits.stream().anyMatch(hit -> hit.shardOrdinal() == shard.ordinal()));
-          return new PageFetch(job, confinedShards, schemas).fetchHits(hits, checkDeadline);
-        });
+        () ->
+            BlockCacheBatches.processItems(
+                hits,
+                Hit::estimateContentBytes,
+                batch -> {
+                  List<Shard> confinedShards =
+                      confineShards(
+                          job,
+                          shards,
+                          shard ->
+                              batch.stream()
+                                  .anyMatch(hit -> hit.shardOrdinal() == shard.ordinal()));
+                  return new PageFetch(job, confinedShards, schemas)
+                      .fetchHits(batch, checkDeadline);
+                }));
   }
 
   @Override
@@ -453,21 +465,26 @@ public final class LuceneNodeSearcher implements NodeSearcher {
     return runTask(
         shards,
         checkDeadline,
-        () -> {
-          Map<IndexUuid, IndexSearch> searches = new HashMap<>();
-          List<Shard> confinedShards = confineShards(job, shards, _ -> true);
-          List<Hit> fetchedHits = new ArrayList<>(hits.size());
-          for (DeferredHit deferred : hits) {
-            checkDeadline.run();
-            Shard shard = findShard(confinedShards, deferred.hit());
-            fetchedHits.add(
-                searches
-                    .computeIfAbsent(shard.id().index(), _ -> new IndexSearch(job, shard, schemas))
-                    .fetchTopHit(shard, deferred));
-            TaskMemory.reserveBytes(fetchedHits.getLast().estimateContentBytes());
-          }
-          return fetchedHits;
-        });
+        () ->
+            BlockCacheBatches.processItems(
+                hits,
+                Hit::estimateContentBytes,
+                batch -> {
+                  Map<IndexUuid, IndexSearch> searches = new HashMap<>();
+                  List<Shard> confinedShards = confineShards(job, shards, _ -> true);
+                  List<Hit> fetchedHits = new ArrayList<>(batch.size());
+                  for (DeferredHit deferred : batch) {
+                    checkDeadline.run();
+                    Shard shard = findShard(confinedShards, deferred.hit());
+                    fetchedHits.add(
+                        searches
+                            .computeIfAbsent(
+                                shard.id().index(), _ -> new IndexSearch(job, shard, schemas))
+                            .fetchTopHit(shard, deferred));
+                    TaskMemory.reserveBytes(fetchedHits.getLast().estimateContentBytes());
+                  }
+                  return fetchedHits;
+                }));
   }
 
   @Override
@@ -479,20 +496,26 @@ public final class LuceneNodeSearcher implements NodeSearcher {
     return runTask(
         shards,
         checkDeadline,
-        () -> {
-          List<ScoreStatistics> statistics = new ArrayList<>();
-          for (List<Shard> indexShards : groupByIndex(shards)) {
-            IndexSearch search = new IndexSearch(job, indexShards.getFirst(), schemas);
-            for (Shard shard : confineShards(job, indexShards, _ -> true)) {
-              checkDeadline.run();
-              statistics.add(
-                  search
-                      .createSearcher(shard)
-                      .collectStatistics(search.getScoringQuery(), job.countsLivePostings()));
-            }
-          }
-          return ScoreStatistics.sumStatistics(statistics);
-        });
+        () ->
+            ScoreStatistics.sumStatistics(
+                BlockCacheBatches.processItems(
+                    shards,
+                    _ -> 0,
+                    batch -> {
+                      List<ScoreStatistics> statistics = new ArrayList<>();
+                      for (List<Shard> indexShards : groupByIndex(batch)) {
+                        IndexSearch search = new IndexSearch(job, indexShards.getFirst(), schemas);
+                        for (Shard shard : confineShards(job, indexShards, _ -> true)) {
+                          checkDeadline.run();
+                          statistics.add(
+                              search
+                                  .createSearcher(shard)
+                                  .collectStatistics(
+                                      search.getScoringQuery(), job.countsLivePostings()));
+                        }
+                      }
+                      return statistics;
+                    })));
   }
 
   /**

@@ -109,7 +109,7 @@ public final class SectionReader {
       BlockCache loadedCache = requireNonNull(cache);
       long countedBytes = exclusive ? loadedBytes : loadedCache.getHeldBytes();
       if (rejection == null && loadedCache.exceedsTolerance(countedBytes) && isRunning()) {
-        rejection = new BlockCacheExceededException(loadedBytes, loadedCache);
+        rejection = new BlockCacheExceededException(loadedBytes, loadedCache, exclusive);
       }
       if (rejection != null) {
         throw rejection;

@@ -255,7 +255,7 @@ class BlockFileTest {
   }
 
   private void loadNewSection(int length) {
-    new Section("zeros", length, cache, (_, _) -> {}, false).loadRange(0, length);
+    TestSections.loadNewSection(cache, length);
   }
 
   /** Reads every section four times, in four threads, and then once more in one. */
