@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Creates parsers whose outcome does not depend on earlier parses.
@@ -18,12 +19,22 @@ import java.util.function.IntSupplier;
  * <p>A Jackson factory keeps the member names of all its parsers in a symbol table. By default, a
  * parser fails if too many of them collide, and only their number is bounded. Here a collision is
  * no error, and a delegate is replaced together with its table after {@link #MAX_SYMBOL_BYTES} of
- * new names. Thread-safe.
+ * new names, or {@link #MAX_COLLISION_COUNT} collisions. The parser of a long input has a table of
+ * its own, which is emptied at that many collisions. Thread-safe.
  */
 final class BoundedJsonFactory extends JsonFactory {
   private static final long serialVersionUID = 1;
 
   static final int MAX_SYMBOL_BYTES = 512 << 10;
+
+  static final int MAX_COLLISION_COUNT = 128;
+
+  /** An input of at most this length has too few names for their collisions to be slow. */
+  private static final int MAX_SHARED_INPUT_BYTES = 16 << 10;
+
+  private interface ParserCreator {
+    JsonParser createParser(JsonFactory factory) throws IOException;
+  }
 
   /** The slots and the string of a name, without its characters. */
   private static final int BYTES_PER_SYMBOL = 64;
@@ -33,6 +44,9 @@ final class BoundedJsonFactory extends JsonFactory {
     private static final long serialVersionUID = 1;
 
     private final AtomicLong symbolBytes = new AtomicLong();
+
+    /** The only parser of the factory, or null if the factory is shared. */
+    private transient @Nullable JsonParser soleParser;
 
     Constraints() {
       super(
@@ -57,6 +71,12 @@ final class BoundedJsonFactory extends JsonFactory {
     @Override
     public void validateNameLength(int length) throws StreamConstraintsException {
       super.validateNameLength(length);
+      if (soleParser != null) {
+        if (SymbolTables.countCollisions(soleParser) >= MAX_COLLISION_COUNT) {
+          SymbolTables.resetTable(soleParser);
+        }
+        return;
+      }
       long addedBytes = (long) BYTES_PER_SYMBOL + length;
       long previousBytes = symbolBytes.getAndAdd(addedBytes);
       if (previousBytes <= MAX_SYMBOL_BYTES && previousBytes + addedBytes > MAX_SYMBOL_BYTES) {
@@ -79,12 +99,20 @@ final class BoundedJsonFactory extends JsonFactory {
 
   @Override
   public JsonParser createParser(byte[] bytes) throws IOException {
-    return attachCodec(delegate.createParser(bytes));
+    return createParser(bytes, 0, bytes.length);
   }
 
   @Override
   public JsonParser createParser(byte[] bytes, int offset, int length) throws IOException {
-    return attachCodec(delegate.createParser(bytes, offset, length));
+    if (length <= MAX_SHARED_INPUT_BYTES) {
+      JsonParser parser = delegate.createParser(bytes, offset, length);
+      if (SymbolTables.countCollisions(parser) < MAX_COLLISION_COUNT) {
+        return attachCodec(parser);
+      }
+      parser.close();
+      delegate = createDelegate();
+    }
+    return createIsolatedParser(factory -> factory.createParser(bytes, offset, length));
   }
 
   @Override
@@ -94,7 +122,15 @@ final class BoundedJsonFactory extends JsonFactory {
 
   @Override
   public JsonParser createParser(InputStream input) throws IOException {
-    return attachCodec(delegate.createParser(input));
+    return createIsolatedParser(factory -> factory.createParser(input));
+  }
+
+  private JsonParser createIsolatedParser(ParserCreator creator) throws IOException {
+    Constraints constraints = new Constraints();
+    JsonParser parser =
+        creator.createParser(createBuilder().streamReadConstraints(constraints).build());
+    constraints.soleParser = parser;
+    return attachCodec(parser);
   }
 
   private JsonParser attachCodec(JsonParser parser) {

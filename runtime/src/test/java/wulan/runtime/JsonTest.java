@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
@@ -44,6 +46,32 @@ class JsonTest {
     assertThat(parseRequest(Json.toBytes(object)).equals(object)).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20_000})
+  void boundsTheLinearSearchOfCollidingKeys(int keysPerObject) throws IOException {
+    BoundedJsonFactory factory = new BoundedJsonFactory(() -> 10, true);
+    int maxCollisionCount = 0;
+    for (int start = 0; start < 20_000; start += keysPerObject) {
+      ObjectNode object = Json.createObject();
+      for (int number = start; number < start + keysPerObject; number++) {
+        // The hash is a sum over the groups of 4 bytes after the third, so their order is ignored.
+        StringBuilder key = new StringBuilder("price_by_siz");
+        List<String> groups = new ArrayList<>(List.of("a", "b", "c", "d", "e", "f", "g", "h"));
+        for (int remainder = number; !groups.isEmpty(); remainder /= groups.size() + 1) {
+          key.append(groups.remove(remainder % groups.size()).repeat(4));
+        }
+        object.put(key.toString(), 1);
+      }
+      try (JsonParser parser = factory.createParser(Json.toBytes(object))) {
+        while (parser.nextToken() != null) {
+          maxCollisionCount = Math.max(maxCollisionCount, SymbolTables.countCollisions(parser));
+        }
+      }
+    }
+
+    assertThat(maxCollisionCount).isBetween(1, BoundedJsonFactory.MAX_COLLISION_COUNT);
+  }
+
   @Test
   void parsesCollidingKeysOfSeparateObjects() {
     for (String key : listCollidingKeys(12)) {
@@ -59,7 +87,7 @@ class JsonTest {
     Charset charset = Charset.forName(encoding);
     byte[] first = "{\"title\":1}".getBytes(charset);
     String name = parseRequest(first).fieldNames().next();
-    int nameLength = 40_000;
+    int nameLength = 4_000;
 
     for (int number = 0; number <= BoundedJsonFactory.MAX_SYMBOL_BYTES / nameLength; number++) {
       parseRequest(("{\"" + number + "k".repeat(nameLength) + "\":1}").getBytes(charset));
