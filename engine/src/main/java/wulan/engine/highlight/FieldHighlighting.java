@@ -25,16 +25,26 @@ import org.jspecify.annotations.Nullable;
 import wulan.api.query.Highlight;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.SchemaField;
+import wulan.engine.index.Cancellation;
 import wulan.engine.query.CombinedScoreQuery;
 import wulan.engine.query.PhrasePrefixQuery;
 import wulan.engine.query.QueryCompiler;
 import wulan.engine.query.RankFeatureQuery;
+import wulan.runtime.memory.TaskMemory;
 import wulan.state.mapping.FieldType;
 
 /** Highlights one field with Lucene's unified highlighter, by analyzing its source values. */
 final class FieldHighlighting extends UnifiedHighlighter {
   /** Joins the values of a field, as Lucene expects. */
   static final char VALUE_SEPARATOR = MULTIVAL_SEP_CHAR;
+
+  /** A passage with its initial arrays. */
+  private static final int PASSAGE_BYTES = 256;
+
+  /**
+   * The worst passages are dropped once there are this many more than twice the requested count.
+   */
+  private static final int SURPLUS_PASSAGE_COUNT = 64;
 
   private final SchemaField field;
   private final Highlight.Field options;
@@ -70,7 +80,7 @@ final class FieldHighlighting extends UnifiedHighlighter {
       return List.of();
     }
     try {
-      List<Passage> passages = selectPassages(content);
+      List<Passage> passages = TaskMemory.runTask(() -> selectPassages(content));
       return passages.isEmpty()
           ? formatter.formatLeadingText(content)
           : formatter.formatPassages(passages, content);
@@ -84,14 +94,21 @@ final class FieldHighlighting extends UnifiedHighlighter {
   /** Returns the best passages, in the order of the response. */
   private List<Passage> selectPassages(String content) throws IOException {
     List<Passage> passages = new ArrayList<>();
+    Cancellation cancellation = Cancellation.getCurrent();
     scanner.setContent(content);
     try (OffsetsEnum matches = offsetStrategy.getOffsetsEnum(null, 0, content)) {
       while (matches.nextPosition() && matches.startOffset() < content.length()) {
+        cancellation.countSteps(CancellableTokenFilter.STEPS_PER_TOKEN);
         if (matches.endOffset() == matches.startOffset()
             && content.charAt(matches.startOffset()) == VALUE_SEPARATOR) {
           continue; // The token of an empty value is in no passage.
         }
         if (passages.isEmpty() || matches.startOffset() >= passages.getLast().getEndOffset()) {
+          if (options.fragmentCount() > 0
+              && passages.size() >= 2L * options.fragmentCount() + SURPLUS_PASSAGE_COUNT) {
+            keepBestPassages(passages, content.length());
+          }
+          TaskMemory.reserveBytes(PASSAGE_BYTES);
           passages.add(scanner.createPassage(matches.startOffset()));
         }
         passages
@@ -100,16 +117,23 @@ final class FieldHighlighting extends UnifiedHighlighter {
                 matches.startOffset(), matches.endOffset(), matches.getTerm(), matches.freq());
       }
     }
-    PassageScorer scorer = getScorer(field.getPath());
-    passages.forEach(passage -> passage.setScore(scorer.score(passage, content.length())));
-    passages.sort(Comparator.comparingDouble(passage -> -passage.getScore()));
-    if (options.fragmentCount() > 0 && passages.size() > options.fragmentCount()) {
-      passages.subList(options.fragmentCount(), passages.size()).clear();
-    }
+    keepBestPassages(passages, content.length());
     if (!options.ordersByScore()) {
       passages.sort(Comparator.comparingInt(Passage::getStartOffset));
     }
     return passages;
+  }
+
+  /** Sorts {@code passages} stably by descending score, and drops those beyond the count. */
+  private void keepBestPassages(List<Passage> passages, int contentLength) {
+    PassageScorer scorer = getScorer(field.getPath());
+    passages.forEach(passage -> passage.setScore(scorer.score(passage, contentLength)));
+    passages.sort(Comparator.comparingDouble(passage -> -passage.getScore()));
+    if (options.fragmentCount() > 0 && passages.size() > options.fragmentCount()) {
+      List<Passage> droppedPassages = passages.subList(options.fragmentCount(), passages.size());
+      TaskMemory.reserveBytes(-(long) PASSAGE_BYTES * droppedPassages.size());
+      droppedPassages.clear();
+    }
   }
 
   @Override

@@ -20,6 +20,7 @@ final class FragmentScanner {
   private String content = "";
 
   // All offsets are relative to the content.
+  private int currentValueStart;
   private int valueEnd;
   private int sentencesStart;
   private int sentencesEnd;
@@ -40,8 +41,12 @@ final class FragmentScanner {
 
   /** Returns the fragment of a match that starts after the previous fragment. */
   Passage createPassage(int matchStart) {
-    int valueStart = content.lastIndexOf(FieldHighlighting.VALUE_SEPARATOR, matchStart) + 1;
+    int valueStart =
+        matchStart >= currentValueStart && matchStart < valueEnd
+            ? currentValueStart
+            : content.lastIndexOf(FieldHighlighting.VALUE_SEPARATOR, matchStart) + 1;
     if (matchStart > valueEnd) {
+      currentValueStart = valueStart;
       valueEnd = content.indexOf(FieldHighlighting.VALUE_SEPARATOR, valueStart);
       valueEnd = valueEnd < 0 ? content.length() : valueEnd;
       sentencesEnd = -1;

@@ -9,12 +9,16 @@ import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
+import wulan.runtime.memory.TaskMemory;
 
 /**
  * The tokens of all values of a field, with the offsets that they have if one character separates
  * the values. A value without tokens counts too.
  */
 final class JoinedValuesStream extends TokenStream {
+  /** A token in the queue, and later in the term stack of the highlighter. */
+  private static final int TOKEN_BYTES = 80;
+
   private record Token(String term, int increment, int startOffset, int endOffset) {}
 
   private final CharTermAttribute term = addAttribute(CharTermAttribute.class);
@@ -28,13 +32,14 @@ final class JoinedValuesStream extends TokenStream {
     int valueOffset = 0;
     int gap = 0;
     for (String value : values) {
-      try (TokenStream stream = analyzer.tokenStream(field, value)) {
+      try (TokenStream stream = new CancellableTokenFilter(analyzer.tokenStream(field, value))) {
         CharTermAttribute valueTerm = stream.addAttribute(CharTermAttribute.class);
         PositionIncrementAttribute valueIncrement =
             stream.addAttribute(PositionIncrementAttribute.class);
         OffsetAttribute offsets = stream.addAttribute(OffsetAttribute.class);
         stream.reset();
         for (; stream.incrementToken(); gap = 0) {
+          TaskMemory.reserveBytes(TOKEN_BYTES);
           tokens.add(
               new Token(
                   valueTerm.toString(),

@@ -25,6 +25,7 @@ import org.apache.lucene.search.highlight.WeightedSpanTermExtractor;
 import wulan.api.query.Highlight;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.SchemaField;
+import wulan.engine.index.Cancellation;
 import wulan.engine.query.QueryCompiler;
 import wulan.runtime.WulanException;
 
@@ -55,6 +56,7 @@ final class PlainHighlighting {
         new org.apache.lucene.search.highlight.Highlighter(
             (text, group) -> {
               if (group.getTotalScore() > 0) {
+                Cancellation.getCurrent().countSteps(CancellableTokenFilter.STEPS_PER_TOKEN);
                 TagBudget.checkMatchCount(options, ++matchCount);
               }
               return formatter.highlightTerm(text, group);
@@ -72,7 +74,7 @@ final class PlainHighlighting {
         // Lucene allocates the requested count, and a value has at most one fragment per character.
         int maxCount = Math.max(1, Math.min(options.fragmentCount(), value.length()));
         highlighter.setTextFragmenter(createFragmenter());
-        try (TokenStream tokens = analyzer.tokenStream(path, value)) {
+        try (TokenStream tokens = new CancellableTokenFilter(analyzer.tokenStream(path, value))) {
           for (TextFragment fragment :
               highlighter.getBestTextFragments(tokens, value, false, maxCount)) {
             if (fragment != null && fragment.getScore() > 0) {
@@ -120,7 +122,7 @@ final class PlainHighlighting {
   /** Returns the text up to the last token that ends within {@code no_match_size} characters. */
   private List<String> findLeadingText(String value) throws IOException {
     int end = 0;
-    try (TokenStream tokens = analyzer.tokenStream(path, value)) {
+    try (TokenStream tokens = new CancellableTokenFilter(analyzer.tokenStream(path, value))) {
       OffsetAttribute offset = tokens.addAttribute(OffsetAttribute.class);
       tokens.reset();
       while (tokens.incrementToken() && offset.endOffset() <= options.noMatchSize()) {

@@ -42,6 +42,7 @@ import wulan.api.query.Highlight;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.SchemaField;
 import wulan.runtime.LocaleTags;
+import wulan.runtime.memory.TaskMemory;
 
 /**
  * Highlights one field with Lucene's fast vector highlighter, on term vectors built from the
@@ -69,6 +70,10 @@ final class VectorHighlighting extends SimpleFragmentsBuilder {
   }
 
   List<String> findFragments(List<String> newValues) {
+    return TaskMemory.runTask(() -> buildFragments(newValues));
+  }
+
+  private List<String> buildFragments(List<String> newValues) {
     // Lucene's fragment builder assigns a match in an empty value to the next value, and fails.
     values = newValues.stream().filter(value -> !value.isEmpty()).toList();
     try {

@@ -231,6 +231,38 @@ class SearchMemoryApiTest {
   }
 
   @Test
+  void countsOnlyThePassagesThatAHighlighterKeeps() {
+    cluster.sendExpecting(
+        200,
+        "PUT",
+        "/long-text",
+        """
+        {'settings': {'number_of_shards': 1, 'number_of_replicas': 0}, 'mappings': {'properties': {
+          'text': {'type': 'text', 'term_vector': 'with_positions_offsets'}}}}
+        """);
+    String text = "b ".repeat(100_000) + "c " + "b ".repeat(100_000);
+    cluster.sendExpecting(201, "PUT", "/long-text/_doc/1?refresh=true", "{'text':'" + text + "'}");
+    String path = "/long-text/_search";
+    String body =
+        """
+        {'_source': false, 'query': {'match': {'text': 'b c'}},
+         'highlight': {'fields': {'text': {'boundary_scanner': 'word', %s}}}}
+        """;
+
+    assertThat(
+            cluster
+                .sendExpecting(200, "POST", path, body.formatted("'number_of_fragments': 5"))
+                .at("/hits/hits/0/highlight/text"))
+        .hasSize(5)
+        .map(JsonNode::asText)
+        .contains("<em>c</em>");
+    for (String option : List.of("'number_of_fragments': 100000", "'type': 'fvh'")) {
+      assertThat(cluster.sendExpecting(429, "POST", path, body.formatted(option)).toString())
+          .contains("http.max_response_memory");
+    }
+  }
+
+  @Test
   void addsUpTheHighlightsOfAllFields() {
     String body =
         """
