@@ -111,6 +111,14 @@ class FatalSearchTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Between two checks, a task's garbage looks like the growth that other work causes.",
+      withExceptions = WulanException.class)
+  void retriesASearchThatAllocatesGarbageWithoutACheckWhileOtherWorkFillsTheHeap() {
+    assertThat(searchUntilExit(1, 200 * MEBIBYTE, 800 * MEBIBYTE).failures()).isEmpty();
+  }
+
+  @Test
   void retriesASearchAfterACollectionHasFreedTheHeap() {
     beforeExit =
         (heap, guard) -> {
