@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.runtime.network.NodeAddress;
 
 /** Three masters, node-0 to node-2, become one. */
@@ -46,6 +47,43 @@ class MasterReductionTest {
       assertThat(cluster.sendOk(DATA_NODE, "PUT", "/later", null).path("acknowledged").asBoolean())
           .isTrue();
       assertThat(forceMaster(0, "--accept-data-loss", "--other-masters-lost")).isZero();
+    }
+  }
+
+  @Test
+  void forceMasterRefusesAMasterThatStoppedBeforeAnother(@TempDir Path directory) throws Exception {
+    try (TestCluster started = new TestCluster(directory, MASTER_COUNT + 1)) {
+      cluster = started;
+      addMasters();
+      cluster.stopNodeGracefully(1);
+      cluster.stopNodeGracefully(0);
+
+      assertThat(forceMaster(0)).isOne();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A disk does not show that the other masters have formed a quorum again.",
+      withExceptions = AssertionError.class)
+  void forceMasterRefusesTheLastMasterAfterTheOthersHaveRestarted(@TempDir Path directory)
+      throws Exception {
+    try (TestCluster started = new TestCluster(directory, MASTER_COUNT + 1)) {
+      cluster = started;
+      addMasters();
+      stopMasters();
+      cluster.startNode(0);
+      cluster.startNode(1);
+      TestCluster.waitUntil(
+          () -> cluster.sendRequest(0, "PUT", "/_cluster/drain/node-2", null).status() == 200);
+
+      assertThat(forceMaster(2)).isOne();
+    }
+  }
+
+  private void stopMasters() throws Exception {
+    for (int index = 0; index < MASTER_COUNT; index++) {
+      cluster.stopNodeGracefully(index);
     }
   }
 

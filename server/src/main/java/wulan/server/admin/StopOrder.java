@@ -14,7 +14,7 @@ enum StopOrder {
   LAST,
   /** This master stopped on request, and left a quorum of other voters that went on committing. */
   BEFORE_QUORUM,
-  /** This master has failed, or is the only voter, whose disk can be a backup. */
+  /** This master has failed, has stopped before another one, or is the only voter, whose disk can be a backup. */
   UNKNOWN;
 
   static StopOrder classifyStop(ClusterState state, NodeId masterId) {
@@ -23,7 +23,7 @@ enum StopOrder {
     if (master == null || voters.size() < 2) {
       return UNKNOWN;
     }
-    long remainingCount =
+    List<NodeInfo> remainingVoters =
         voters.stream()
             .flatMap(voter -> Stream.ofNullable(state.getNode(voter.id())))
             .filter(node -> !node.getId().equals(masterId))
@@ -31,9 +31,12 @@ enum StopOrder {
                 node ->
                     node.online()
                         || (!master.online() && node.statusVersion() > master.statusVersion()))
-            .count();
-    if (2 * remainingCount <= voters.size()) {
-      return LAST;
+            .toList();
+    if (2 * remainingVoters.size() <= voters.size()) {
+      // A voter that kept running regains a quorum as soon as enough others restart.
+      return master.shuttingDown() && remainingVoters.stream().anyMatch(node -> !node.shuttingDown())
+          ? UNKNOWN
+          : LAST;
     }
     return master.shuttingDown() ? BEFORE_QUORUM : UNKNOWN;
   }
