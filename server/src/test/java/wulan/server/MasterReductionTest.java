@@ -71,18 +71,41 @@ class MasterReductionTest {
     try (TestCluster started = new TestCluster(directory, MASTER_COUNT + 1)) {
       cluster = started;
       addMasters();
-      stopMasters();
-      cluster.startNode(0);
+      stopMasters(1, 2, 0);
       cluster.startNode(1);
+      cluster.startNode(2);
       TestCluster.waitUntil(
-          () -> cluster.sendRequest(0, "PUT", "/_cluster/drain/node-2", null).status() == 200);
+          () -> cluster.sendRequest(2, "DELETE", "/_cluster/drain/node-1", null).status() == 200);
 
-      assertThat(forceMaster(2)).isOne();
+      assertThat(forceMaster(0)).isOne();
     }
   }
 
-  private void stopMasters() throws Exception {
-    for (int index = 0; index < MASTER_COUNT; index++) {
+  @Test
+  void shardsOfTheLastMasterServeWithoutTheCopiesOfTheOthers(@TempDir Path directory)
+      throws Exception {
+    try (TestCluster started = new TestCluster(directory, MASTER_COUNT + 1)) {
+      cluster = started;
+      addMasters();
+      cluster.sendOk("DELETE", "/_cluster/drain/node-1", null);
+      cluster.sendOk("PUT", "/_cluster/drain/node-3", null);
+      cluster.sendOk("PUT", "/orders", "{\"settings\":{\"number_of_shards\":2}}");
+      cluster.waitForGreen();
+      cluster.sendOk("PUT", "/orders/_doc/1", "{}");
+      cluster.stopNodeGracefully(DATA_NODE);
+      stopMasters(0, 1, 2);
+      assertThat(forceMaster(2)).isZero();
+
+      cluster.getOptions(2).masterAddresses = List.of(cluster.getOptions(2).transportAddress);
+      cluster.startNode(2);
+
+      TestCluster.waitUntil(
+          () -> cluster.sendRequest(2, "GET", "/orders/_doc/1", null).status() == 200);
+    }
+  }
+
+  private void stopMasters(int... indices) throws Exception {
+    for (int index : indices) {
       cluster.stopNodeGracefully(index);
     }
   }
@@ -95,6 +118,7 @@ class MasterReductionTest {
     for (int index = 0; index <= DATA_NODE; index++) {
       cluster.stopNodeGracefully(index);
       cluster.getOptions(index).masterAddresses = masters;
+      cluster.getOptions(index).shutdownGrace = "0";
       if (index < MASTER_COUNT) {
         cluster.getOptions(index).roles = Set.of(NodeOptions.Role.MASTER, NodeOptions.Role.DATA);
       }

@@ -255,13 +255,14 @@ final class NodeMembership implements MasterComponent {
       if (!node.name().equals(registered.name())) {
         checkNameIsFree(state, node);
       }
+      boolean soleVoter = startedAsSoleVoter && node.getId().equals(state.masterId());
       DiskAssessment disk =
           DiskAssessment.assessDisk(
-              state, registered, nodeProgress.getWalPosition(registered), join);
+              state, registered, nodeProgress.getWalPosition(registered), join, soleVoter);
       if (!registered.getAddress().equals(node.getAddress())) {
         checkNotCloned(registered, node.identity(), disk);
         if (mayHoldLease(builder.getBaseState(), registered)) {
-          if (!startedAsSoleVoter || !node.getId().equals(state.masterId())) {
+          if (!soleVoter) {
             throw createMoveRefusal(registered);
           }
           recordStop(builder, registered);
