@@ -6,8 +6,8 @@
 
 **Fix.** It no longer does if the master has announced its stop while another voter was running and not stopping.
 
-**Still open.** If all three stop and the other two start again, the last one's disk is the same as after a correct stop. Only the other disks show the difference, and the command does not read them.
+**Still open.** If all three stop and the cluster later goes on without the last one, or its disk is a backup from that stop, the disk is the same as after a correct stop. (In two attempts, the other two could not vote without it, because they lacked its witness marks; so the test uses a backup.) Only the other disks show the difference, and the command does not read them.
 
 **Cost.** The second of three masters to stop needs `--accept-data-loss`.
 
-**Test.** `MasterReductionTest.forceMasterRefusesAMasterThatStoppedBeforeAnother`. `forceMasterRefusesTheLastMasterAfterTheOthersHaveRestarted` is expected to fail.
+**Test.** `MasterReductionTest.forceMasterRefusesAMasterThatStoppedBeforeAnother`. `forceMasterRefusesAnOutdatedDiskOfTheLastMaster` is expected to fail.

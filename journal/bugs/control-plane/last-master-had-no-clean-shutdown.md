@@ -6,6 +6,6 @@
 
 **Fix.** A node with both roles stores its shutdown token on its disk even without a master. When it starts as the only voter, `DiskAssessment` accepts that token. The masters' record would be on the same disk, so it could prove no more.
 
-**Cost.** Such a stop waits up to 2 s for a master. If the other two masters were started again before `force-master`, which the command cannot detect (`force-master-accepted-earlier-stop.md`), these shards now serve without the later writes; before, they asked for `--accept-data-loss`.
+**Cost.** Such a stop waits up to 2 s for a master. If the cluster went on after that stop and before `force-master`, which the command cannot detect (`force-master-accepted-earlier-stop.md`), these shards now serve without the later writes; before, they asked for `--accept-data-loss`.
 
 **Test.** `MasterReductionTest.shardsOfTheLastMasterServeWithoutTheCopiesOfTheOthers`.

@@ -64,20 +64,25 @@ class MasterReductionTest {
 
   @Test
   @ExpectedToFail(
-      value = "A disk does not show that the other masters have formed a quorum again.",
+      value = "A disk does not show that the masters have formed a quorum again.",
       withExceptions = AssertionError.class)
-  void forceMasterRefusesTheLastMasterAfterTheOthersHaveRestarted(@TempDir Path directory)
-      throws Exception {
+  void forceMasterRefusesAnOutdatedDiskOfTheLastMaster(@TempDir Path directory) throws Exception {
     try (TestCluster started = new TestCluster(directory, MASTER_COUNT + 1)) {
       cluster = started;
       addMasters();
-      stopMasters(1, 2, 0);
-      cluster.startNode(1);
-      cluster.startNode(2);
+      stopMasters();
+      Path backup = directory.resolve("backup");
+      OperatorRecoveryTest.copyDirectory(cluster.getDataDirectory(2), backup);
+      for (int index = 0; index < MASTER_COUNT; index++) {
+        cluster.startNode(index);
+      }
       TestCluster.waitUntil(
           () -> cluster.sendRequest(2, "DELETE", "/_cluster/drain/node-1", null).status() == 200);
 
-      assertThat(forceMaster(0)).isOne();
+      assertThat(
+              Wulan.createCommandLine()
+                  .execute("admin", "force-master", "--data-dir", backup.toString()))
+          .isOne();
     }
   }
 
@@ -93,7 +98,7 @@ class MasterReductionTest {
       cluster.waitForGreen();
       cluster.sendOk("PUT", "/orders/_doc/1", "{}");
       cluster.stopNodeGracefully(DATA_NODE);
-      stopMasters(0, 1, 2);
+      stopMasters();
       assertThat(forceMaster(2)).isZero();
 
       cluster.getOptions(2).masterAddresses = List.of(cluster.getOptions(2).transportAddress);
@@ -104,8 +109,8 @@ class MasterReductionTest {
     }
   }
 
-  private void stopMasters(int... indices) throws Exception {
-    for (int index : indices) {
+  private void stopMasters() throws Exception {
+    for (int index = 0; index < MASTER_COUNT; index++) {
       cluster.stopNodeGracefully(index);
     }
   }

@@ -34,7 +34,11 @@ record DiskAssessment(boolean oldDisk, List<EarlierBoot> earlierBoots, boolean h
    *     same disk, so a shutdown token proves as much without that record as with it
    */
   static DiskAssessment assessDisk(
-      ClusterState state, NodeInfo registered, long walPosition, JoinRequest join, boolean soleVoter) {
+      ClusterState state,
+      NodeInfo registered,
+      long walPosition,
+      JoinRequest join,
+      boolean soleVoter) {
     BootSummary stored = findStoredBoot(join, registered.identity().bootId());
     long shutdownToken = soleVoter && stored != null ? stored.shutdownToken() : 0;
     BootSummary latest =

@@ -14,7 +14,10 @@ enum StopOrder {
   LAST,
   /** This master stopped on request, and left a quorum of other voters that went on committing. */
   BEFORE_QUORUM,
-  /** This master has failed, has stopped before another one, or is the only voter, whose disk can be a backup. */
+  /**
+   * This master has failed, has stopped before another one, or is the only voter, whose disk can be
+   * a backup.
+   */
   UNKNOWN;
 
   static StopOrder classifyStop(ClusterState state, NodeId masterId) {
@@ -34,7 +37,8 @@ enum StopOrder {
             .toList();
     if (2 * remainingVoters.size() <= voters.size()) {
       // A voter that kept running regains a quorum as soon as enough others restart.
-      return master.shuttingDown() && remainingVoters.stream().anyMatch(node -> !node.shuttingDown())
+      return master.shuttingDown()
+              && remainingVoters.stream().anyMatch(node -> !node.shuttingDown())
           ? UNKNOWN
           : LAST;
     }
