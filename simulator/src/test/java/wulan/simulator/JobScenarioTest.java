@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.api.document.DocumentWrite;
 import wulan.api.document.RequestAuthorization;
 import wulan.api.document.SourceFilter;
@@ -211,6 +212,35 @@ class JobScenarioTest extends JobScenarioFixture {
 
     assertThat(primary.getProcess().searcher().getLastNowMillis() - job.header().startMillis())
         .isBetween(1L, 1_000L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A new owner computes the job's elapsed time from its own wall clock.",
+      withExceptions = AssertionError.class)
+  void searchesWithTheTimeOfTheJobUnderANewOwnerWhoseClockHasJumped() {
+    long startNanos = simulation.getNanos();
+    Job job = startPausedJob(new JobAction.Delete());
+    SimulatedNode owner = getClient().node();
+    // The master selects the new owner, so every candidate gets the wrong clock.
+    for (SimulatedNode node : checked.cluster.listNodes()) {
+      if (!node.equals(owner)) {
+        node.getMachine().shiftWallClock(Duration.ofDays(8).toMillis());
+      }
+    }
+
+    // A new primary has no buffered hits of the job, so it searches again.
+    getPrimary().getMachine().losePower();
+    checked.supervisor.holdNode(owner);
+    owner.getMachine().losePower();
+    simulation.runUntil(
+        () -> getState().jobs().findJob(job.getId()).startCount() > 1 && getClient() != null,
+        TIMEOUT_NANOS);
+    resumeJob(job);
+
+    long elapsedMillis = Duration.ofNanos(simulation.getNanos() - startNanos).toMillis();
+    assertThat(getPrimary().getProcess().searcher().getLastNowMillis() - job.header().startMillis())
+        .isBetween(1L, elapsedMillis + 5_000);
   }
 
   @Test

@@ -1,0 +1,86 @@
+package wulan.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import wulan.server.formats.FixtureCluster;
+
+/** Opens data that release 0.4.0 has stored during or after a live reindex. */
+class LiveReindexFixtureTest {
+  private static final Path FIXTURE_DIRECTORY = Path.of("src/test/resources/data-directories");
+
+  @TempDir Path directory;
+  @AutoClose private TestCluster cluster;
+
+  /** The snapshot {@code during} began when 2 of 3 documents had been copied to {@code live-2}. */
+  @Nested
+  class SnapshotDuringReindex {
+    private static final String RESTORE_PATH =
+        "/_snapshot/backups/during/_restore?wait_for_completion=true";
+
+    @BeforeEach
+    void restoreSourceIndex() throws IOException {
+      FixtureCluster.extractArchive(
+          FIXTURE_DIRECTORY.resolve("0.4.0-live-reindex-repository.zip"), directory);
+      String location = directory.resolve("backups").toString();
+      cluster = new TestCluster(directory, 1, "--repository-path", location);
+      cluster.sendExpecting(
+          200,
+          "PUT",
+          "/_snapshot/backups",
+          "{'type':'fs','settings':{'location':'" + location + "'}}");
+      cluster.sendExpecting(200, "POST", RESTORE_PATH, "{'indices':'live-1'}");
+      cluster.waitForGreen();
+      assertThat(cluster.sendOk("GET", "/live-1/_count", null).path("count").asInt()).isEqualTo(3);
+    }
+
+    @Test
+    @ExpectedToFail(
+        value = "A snapshot of 0.4.0 holds the incomplete destination as an ordinary index.",
+        withExceptions = AssertionError.class)
+    void restoresNoIncompleteDestination() {
+      cluster.sendRequest("POST", RESTORE_PATH, "{\"indices\":\"live-2\"}");
+
+      TestCluster.Response response = cluster.sendRequest("GET", "/live-2/_count", null);
+      assertThat(response.status()).as("%s", response.body()).isEqualTo(404);
+    }
+  }
+
+  /**
+   * The alias {@code merged} has moved to the destination, whose document {@code 1} has the routing
+   * {@code a} and the external version 2.
+   */
+  @Nested
+  class SwappedAlias {
+    @BeforeEach
+    void deleteTheIdUnderAnotherRouting() throws IOException {
+      FixtureCluster.extractArchive(
+          FIXTURE_DIRECTORY.resolve("0.4.0-swapped.zip"), directory.resolve("node-0"));
+      cluster = new TestCluster(directory, 1);
+      cluster.waitForGreen();
+      cluster.sendOk("GET", "/merged-2/_doc/1?routing=a", null);
+      String path = "/feed/_doc/1?version_type=external&routing=b&version=";
+      cluster.sendExpecting(201, "PUT", path + 6, "{}");
+      cluster.sendExpecting(200, "DELETE", path + 10, null);
+    }
+
+    @Test
+    @ExpectedToFail(
+        value = "An index that a live reindex of 0.4.0 has filled does not record its origin.",
+        withExceptions = AssertionError.class)
+    void appliesTheDeleteOfAnotherRoutingWithoutAConflict() {
+      cluster.sendExpecting(
+          200,
+          "POST",
+          "/_reindex",
+          "{'source':{'index':'feed'},'dest':{'index':'merged','deletes':'apply'}}");
+    }
+  }
+}
