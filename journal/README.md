@@ -165,6 +165,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [An alias swap dropped the alias](bugs/api/alias-removals.md)
 - [A restore dropped the aliases of a closed index](bugs/api/aliases-of-a-replaced-index.md)
 - [A body that named a newly permitted index got a 503 during a lease gap](bugs/api/body-refused-during-a-lease-gap.md)
+- [Colliding member names blocked a shard's writes](bugs/api/colliding-names-blocked-writes.md)
 - [Comma-separated analysis lists were misread](bugs/api/comma-separated-analysis-lists.md)
 - [An upgrade turned an alias filter into a range](bugs/api/comparison-changed-an-alias-filter.md)
 - [`+=` replaced a list with a string (S7)](bugs/api/compound-assignment-replaced-a-list.md)
@@ -261,6 +262,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A failed slow node kept its primaries for 6 to 10 s (M3)](bugs/control-plane/failed-slow-node-kept-its-primaries.md)
 - [A node that returned from a partition failed a transfer](bugs/control-plane/failures-of-isolated-nodes.md)
 - [A shard reused its first term after `force-master`](bugs/control-plane/first-term-reused-after-force-master.md)
+- [`force-master` accepted a master that had stopped before another (UC3)](bugs/control-plane/force-master-accepted-earlier-stop.md)
 - [`force-master` at a new address left the cluster without a master](bugs/control-plane/force-master-at-a-new-address.md)
 - [`force-master` with a wrong clock reused terms (R11)](bugs/control-plane/force-master-with-a-wrong-clock.md)
 - [`forget` ignored retained files (R10)](bugs/control-plane/forget-ignored-retained-files.md)
@@ -269,6 +271,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [The guards of a stop ignored slow marks (M4, C15)](bugs/control-plane/guards-of-a-stop-ignored-slow-marks.md)
 - [Healthy nodes were evicted for their unreachable peers](bugs/control-plane/healthy-nodes-evicted-for-unreachable-pairs.md)
 - [An isolated node kept its primaries](bugs/control-plane/isolated-node-kept-its-primaries.md)
+- [The reduction to one master left its own shards red (UC4)](bugs/control-plane/last-master-had-no-clean-shutdown.md)
 - [`force-master` of 0.2.0 chooses a lower term after one of this release](bugs/control-plane/lower-term-after-a-release-rollback.md)
 - [A mapping change of many indices ended the master](bugs/control-plane/mapping-change-of-many-indices.md)
 - [A shard served nothing after `force-master` lost a mapping change](bugs/control-plane/mapping-version-lost-by-force-master.md)
@@ -496,6 +499,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [Analyzers kept the buffers of their longest text (L14)](bugs/search/analyzers-retained-buffers.md)
 - [A fuzzy clause lowered the score of an exact one under `dfs_query_then_fetch`](bugs/search/blended-global-statistics.md)
 - [Fuzzy scores under `dfs_query_then_fetch` changed during a rolling upgrade](bugs/search/blended-statistics-in-a-mixed-cluster.md)
+- [A fetch beyond the block cache got a 429 on every attempt](bugs/search/block-cache-refused-fetches.md)
 - [The boost of a `boosting` query changed its matches](bugs/search/boost-of-a-boosting-query.md)
 - [Bucket scripts ignored the search's timeout](bugs/search/bucket-scripts-ignored-the-timeout.md)
 - [`bucket_sort` dropped a bucket without a value for its first key](bugs/search/bucket-sort-gaps.md)
@@ -524,6 +528,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [Nested facets with empty buckets always got a 429](bugs/search/empty-buckets-exhausted-memory.md)
 - [Searches waited a minute for a frozen node while the masters were down](bugs/search/exhausted-hedge-budget.md)
 - [An explanation ran a script on an excluded document (US5)](bugs/search/explanation-ran-a-guarded-script.md)
+- [An ordinary failover failed harmless searches with a 500](bugs/search/failover-blamed-a-search.md)
 - [`fields` omitted an indexed value, and highlighting it failed the search](bugs/search/fetch-charged-stored-texts-as-requests.md)
 - [A field listed with its alias scored once](bugs/search/field-listed-with-its-alias.md)
 - [A field named `wrapper` was decoded as a query](bugs/search/field-named-wrapper.md)
@@ -533,6 +538,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A hedge discarded a timely answer](bugs/search/hedge-discarded-a-timely-answer.md)
 - [A hedged opening leaked reader contexts (US1)](bugs/search/hedged-opening-leaked-reader-contexts.md)
 - [Two valid searches with highlighting were a 400 (V111)](bugs/search/highlighter-preconditions.md)
+- [Highlighting ignored the timeout and ended nodes](bugs/search/highlighting-escaped-the-heap-guard.md)
 - [Highlights failed on an empty prefix or an empty value](bugs/search/highlights-of-empty-texts.md)
 - [ICU components exhausted the heap, or blocked a shard (F8, F10, L10)](bugs/search/icu-filters-without-a-bound.md)
 - [An `ids` query inside `nested` matched nothing](bugs/search/ids-inside-nested.md)
@@ -710,6 +716,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A corrupt sector of `wal/id` made all sole copies red (UD5)](bugs/store/corrupt-wal-id.md)
 - [A failed fsync of `shards` was never repeated](bugs/store/failed-directory-fsync-was-not-repeated.md)
 - [The fields of many small shards exhausted the heap (L1)](bugs/store/fields-of-small-shards-exhausted-the-heap.md)
+- [The finalization did not protect the Raft log or unflushed writes (UD4)](bugs/store/finalization-left-old-layouts.md)
 - [The finalization stopped a master whose disk was full (UD10)](bugs/store/finalization-on-a-full-master-disk.md)
 - [A force merge delayed its shard's commits and file copies](bugs/store/force-merge-delayed-commits.md)
 - [A node could not restart on a full copy-on-write file system](bugs/store/full-copy-on-write-file-system.md)
@@ -730,8 +737,10 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [One bit in a segment's header made a last copy red](bugs/store/segment-version-bit.md)
 - [A separate `wal` or `shards` file system had no flood stage](bugs/store/separate-mount-had-no-flood-stage.md)
 - [The history checker accepted a compare-and-set with an outdated token](bugs/store/unchecked-outdated-tokens.md)
+- [An unreadable redundant sector reported lost documents that did not exist (UD9)](bugs/store/uncommitted-repair.md)
 - [One aggregation ended every data node](bugs/store/unmerged-results-not-counted.md)
 - [An unreadable sector of the mirrored Raft log stopped every start (UD1)](bugs/store/unreadable-raft-log-sector.md)
+- [A document with an unreadable record on a sole copy could not be overwritten or deleted (UD8)](bugs/store/unreadable-record-blocked-writes.md)
 - [An unreadable sector of an unused temporary file stopped every start (UD3)](bugs/store/unreadable-temporary-file.md)
 - [An unreadable sector of a witness file stopped every start (UD2)](bugs/store/unreadable-witness-file.md)
 - [An unwritten copy of release 0.3.0 was reported as corrupt after the upgrade](bugs/store/unwritten-copy-of-an-earlier-release.md)

@@ -225,8 +225,7 @@ public final class NodeServices {
    * disk has them all. The process must exit afterwards, whatever the outcome. Data loop only.
    */
   public void recordCleanShutdown(long timeoutNanos, Callback<ClusterState> callback) {
-    // The token on the disk suffices for a data node that becomes the only voter.
-    if (cluster.getStats().masterAddress() == null && (master == null || replication == null)) {
+    if (cluster.getStats().masterAddress() == null) {
       callback.onFailure(MasterCalls.createRetryFailure("no master is reachable"));
     } else {
       cluster.recordCleanShutdown(

@@ -87,6 +87,9 @@ class MasterReductionTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The last master has no quorum to record its clean shutdown.",
+      withExceptions = AssertionError.class)
   void shardsOfTheLastMasterServeWithoutTheCopiesOfTheOthers(@TempDir Path directory)
       throws Exception {
     try (TestCluster started = new TestCluster(directory, MASTER_COUNT + 1)) {
@@ -104,8 +107,14 @@ class MasterReductionTest {
       cluster.getOptions(2).masterAddresses = List.of(cluster.getOptions(2).transportAddress);
       cluster.startNode(2);
 
-      TestCluster.waitUntil(
-          () -> cluster.sendRequest(2, "GET", "/orders/_doc/1", null).status() == 200);
+      TestCluster.waitUntil(() -> cluster.sendRequest(2, "GET", "/orders", null).status() == 200);
+      assertThat(
+              cluster
+                  .sendRequest(
+                      2, "GET", "/_cluster/health/orders?wait_for_status=yellow&timeout=10s", null)
+                  .status())
+          .as("the status of the health request")
+          .isEqualTo(200);
     }
   }
 

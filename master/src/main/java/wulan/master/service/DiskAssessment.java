@@ -30,21 +30,13 @@ record DiskAssessment(boolean oldDisk, List<EarlierBoot> earlierBoots, boolean h
    * ones.
    *
    * @param walPosition the highest position in the heartbeats of the registered process
-   * @param soleVoter whether the joining node is the only voter. The masters' record is then on the
-   *     same disk, so a shutdown token proves as much without that record as with it
    */
   static DiskAssessment assessDisk(
-      ClusterState state,
-      NodeInfo registered,
-      long walPosition,
-      JoinRequest join,
-      boolean soleVoter) {
-    BootSummary stored = findStoredBoot(join, registered.identity().bootId());
-    long shutdownToken = soleVoter && stored != null ? stored.shutdownToken() : 0;
+      ClusterState state, NodeInfo registered, long walPosition, JoinRequest join) {
     BootSummary latest =
         Objects.requireNonNullElse(
             registered.cleanShutdown(),
-            new BootSummary(registered.identity().bootId(), walPosition, shutdownToken));
+            new BootSummary(registered.identity().bootId(), walPosition, 0));
     boolean continuesLatest = compareDisk(latest, join).diskStatus() != DiskStatus.OLD;
     Set<Long> bootIds = listInSyncBootIds(state, registered.getId());
     boolean holdsOwnCopies = bootIds.remove(join.node().identity().bootId());

@@ -255,14 +255,13 @@ final class NodeMembership implements MasterComponent {
       if (!node.name().equals(registered.name())) {
         checkNameIsFree(state, node);
       }
-      boolean soleVoter = startedAsSoleVoter && node.getId().equals(state.masterId());
       DiskAssessment disk =
           DiskAssessment.assessDisk(
-              state, registered, nodeProgress.getWalPosition(registered), join, soleVoter);
+              state, registered, nodeProgress.getWalPosition(registered), join);
       if (!registered.getAddress().equals(node.getAddress())) {
         checkNotCloned(registered, node.identity(), disk);
         if (mayHoldLease(builder.getBaseState(), registered)) {
-          if (!soleVoter) {
+          if (!startedAsSoleVoter || !node.getId().equals(state.masterId())) {
             throw createMoveRefusal(registered);
           }
           recordStop(builder, registered);
