@@ -65,6 +65,7 @@ public final class PercolateQuery extends IdentityQuery {
   /** The index's schema with the dynamic fields that writes of the documents would add. */
   private final IndexSchema schema;
 
+  private final IndexSchema indexSchema;
   private final long nowMillis;
   private final SavedQueryFields fields;
   private final HeapDocuments documents;
@@ -84,6 +85,7 @@ public final class PercolateQuery extends IdentityQuery {
               .formatted(request.field(), field.getMapping().getTypeName()));
     }
     this.request = request;
+    indexSchema = schema;
     this.nowMillis = nowMillis;
     fields = new SavedQueryFields(field.getPath());
     List<List<Document>> blocks = new ArrayList<>();
@@ -166,10 +168,25 @@ public final class PercolateQuery extends IdentityQuery {
     return chunks.advanceExact(doc) ? SavedQueryFields.readQuery(chunks) : null;
   }
 
+  /**
+   * A saved search that fails with the documents' dynamic fields runs on the mapped fields only.
+   */
   Matches findMatches(SavedQuery saved, boolean scored) throws IOException {
+    try {
+      return findMatches(saved, scored, createCompiler());
+    } catch (WulanException failure) {
+      if (schema == indexSchema || !failure.getKind().isRequestError()) {
+        throw failure;
+      }
+      return findMatches(saved, scored, QueryCompiler.createForSavedQuery(indexSchema, nowMillis));
+    }
+  }
+
+  private Matches findMatches(SavedQuery saved, boolean scored, QueryCompiler compiler)
+      throws IOException {
     List<Integer> slots = new ArrayList<>(1);
     float maxScore =
-        documents.findMatches(createCompiler().compileQuery(saved.getQuery()), scored, slots::add);
+        documents.findMatches(compiler.compileQuery(saved.getQuery()), scored, slots::add);
     return new Matches(slots, maxScore);
   }
 

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.engine.analysis.TokenGraph;
 import wulan.engine.cases.LocalIndices;
 import wulan.engine.cases.Scenario;
@@ -327,6 +328,23 @@ class OwnTextTest {
       assertThat(listIds(runSearch(indices, query.formatted("bed the"))))
           .containsExactly("the chair");
       assertThat(listIds(runSearch(indices, query.formatted("bed the ")))).isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A trailing stop word makes the later words of a synonym optional.",
+      withExceptions = AssertionError.class)
+  void requiresEachWordOfASynonymBeforeATrailingStopWord() throws IOException {
+    ObjectNode definition = createDefinition(List.of("stop"), List.of("flat", "stop"), "text");
+    definition
+        .withObject("/settings/analysis/filter/flat")
+        .putArray("synonyms")
+        .add("nyc, new york city, new york");
+    try (LocalIndices indices =
+        createIndices("trailing", definition, List.of("new bike", "new york bike"))) {
+      assertThat(listIds(runSearch(indices, QUERIES.get(4).formatted("bike nyc for"))))
+          .doesNotContain("new bike");
     }
   }
 

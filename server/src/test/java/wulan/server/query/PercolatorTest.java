@@ -168,6 +168,43 @@ class PercolatorTest {
         .containsExactlyInAnyOrder("1 matches 1", "2 matches 1");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"multi_match", "query_string", "simple_query_string"})
+  void acceptsADynamicFieldThatCannotParseTheSavedText(String type) {
+    createIndex(
+        type,
+        "'title':{'type':'text'}",
+        "{'" + type + "':{'query':'bike','fields':['title','attr.*']}}",
+        "{'match':{'title':'bike'}}");
+
+    assertThat(percolate(type, "{'title':'bike','attr':{'year':2020}}")).containsExactly("0", "1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A saved search that fails on one dynamic field ignores all of them.",
+      withExceptions = AssertionError.class)
+  void searchesADynamicTextFieldBesideADynamicNumericField() {
+    createIndex(
+        "mixed",
+        "'title':{'type':'text'}",
+        "{'multi_match':{'query':'bike','fields':['title','attr.*']}}");
+
+    assertThat(percolate("mixed", "{'attr':{'year':2020,'kind':'bike'}}")).containsExactly("0");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A listing's dynamic field gets the numeric type of an earlier listing.",
+      withExceptions = AssertionError.class)
+  void infersTheNumericTypeOfEachListingSeparately() {
+    createIndex("numeric", "'title':{'type':'text'}", "{'multi_match':{'query':'27'}}");
+    List<ObjectNode> listings =
+        List.of(Json.createObject().put("wheel", 26), Json.createObject().put("wheel", 27.5));
+
+    assertThat(findPairs("numeric", listings, 0)).isEmpty();
+  }
+
   @Test
   void copiesASavedSearchWhoseFieldIsMappedLater() {
     createIndex(
