@@ -524,6 +524,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [Synonyms and the filter of `knn` ignored the similarity of their field (X4, X8)](bugs/search/default-similarity-in-synonyms-and-filters.md)
 - [A delayed request opened a scroll's context in a restarted node (R107)](bugs/search/delayed-request-reopened-a-context.md)
 - [A response had a duplicate JSON key (TA10)](bugs/search/duplicate-name-of-inner-hits.md)
+- [A listing's dynamic field failed the whole percolation (VA1)](bugs/search/dynamic-field-failed-percolation.md)
 - [A dynamic field undid an explicit mapping](bugs/search/dynamic-field-undoes-mapping.md)
 - [Nested facets with empty buckets always got a 429](bugs/search/empty-buckets-exhausted-memory.md)
 - [Searches waited a minute for a frozen node while the masters were down](bugs/search/exhausted-hedge-budget.md)
