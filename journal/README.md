@@ -289,6 +289,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A master's disk looked old after a failed fsync and a later power loss](bugs/control-plane/raft-record-lost-after-a-failed-fsync.md)
 - [Without a master, a recovery target became a required copy (H3)](bugs/control-plane/recovery-target-was-required-without-a-master.md)
 - ["Three masters become one" lost acknowledged indices (C2)](bugs/control-plane/reduction-to-one-master-lost-changes.md)
+- [A node's reason for refusing the masters vanished between two heartbeats](bugs/control-plane/refusal-of-a-master-vanished.md)
 - [Refused fields stalled the master](bugs/control-plane/refused-fields-stalled-the-master.md)
 - [A master that could not join was elected (C17)](bugs/control-plane/refused-master-was-elected.md)
 - [A large relayed response exhausted a master's heap](bugs/control-plane/relay-out-of-heap.md)

@@ -154,7 +154,10 @@ final class HeartbeatClient {
       joined = true;
       membership.dropOldestBoots();
       if (registered.online()) {
-        refusal = null;
+        // Without a master, this state can be the one that the masters have lost.
+        if (current != null) {
+          refusal = null;
+        }
         return;
       } else if (registered.cleanShutdown() != null) {
         return;
