@@ -23,6 +23,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [Indexing a listing again, instead of an overlay on its columns](decisions/column-overlay.md)
 - [Congested hosts](decisions/congested-hosts.md)
 - [What the fixes after 0.2.0 cost under a steady load](decisions/cost-of-the-correctness-fixes.md)
+- [What the first fixes after 0.4.0 cost together](decisions/cost-of-the-fixes-after-0.4.0.md)
 - [What the short lease and the fixes cost together](decisions/cost-of-the-lease-and-the-fixes.md)
 - [What a cursor names](decisions/cursor-identity.md)
 - [A search shortcut needs a declared precondition](decisions/declared-preconditions.md)
@@ -761,6 +762,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A client without a credential took all request memory](bugs/tests/probe-request-memory.md)
 - [The simulator expected a full request table to keep all its entries](bugs/tests/probe-with-a-full-request-table.md)
 - [The rebalancer moved the shard that a fault test moves](bugs/tests/rebalancer-moved-the-tested-shard.md)
+- [A test of a repair raced with the deletion of the replaced file](bugs/tests/repair-test-raced-with-a-deletion.md)
 - [Scenario tests passed only with their own seed](bugs/tests/scenarios-passed-only-with-their-seed.md)
 - [The history checker accepted wrong pages and orders](bugs/tests/search-checks-that-could-not-fail.md)
 - [No process test took snapshots under heavy writes of large values](bugs/tests/snapshot-fault-test.md)

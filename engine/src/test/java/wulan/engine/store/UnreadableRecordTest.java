@@ -26,6 +26,7 @@ class UnreadableRecordTest {
   private LuceneStoreProvider provider;
   private FaultyDirectory directory;
   private ShardStore store;
+  private String segmentName;
 
   @BeforeEach
   void createStore(@TempDir Path root) throws IOException {
@@ -45,7 +46,7 @@ class UnreadableRecordTest {
     store.close();
     store = provider.openStore(SHARD_ID, INDEX);
     store.setSoleCopy(true);
-    String segmentName =
+    segmentName =
         directory.listFiles().stream()
             .filter(name -> name.startsWith("segment"))
             .findAny()
@@ -83,6 +84,8 @@ class UnreadableRecordTest {
     assertThat(store.isCommitDue()).isTrue();
     store.commitStore(new byte[0]);
     store.refreshReader();
+    // A background thread deletes the replaced file.
+    TestIndices.waitUntil(() -> !directory.listFiles().contains(segmentName));
     store.pinLastCommit().close();
     assertThat(store.findFault()).isNull();
     assertThat(store.isCommitDue()).isFalse();
