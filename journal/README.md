@@ -475,6 +475,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A lost write had an unknown outcome after an import](bugs/replication/retry-after-an-import.md)
 - [A discarded WAL group was replayed once it could be read again](bugs/replication/revived-wal-group.md)
 - [A script with a field name from `ctx._now` exhausted the mapping (H2)](bugs/replication/script-exhausted-the-mapping.md)
+- [A search that waited while its index lost the refresh interval missed writes](bugs/replication/search-waited-across-the-end-of-a-refresh-interval.md)
 - [A repair hid a later corruption of the WAL](bugs/replication/second-wal-corruption.md)
 - [Slow scripts of one index delayed the updates of another (S14)](bugs/replication/slow-scripts-delayed-other-indices.md)
 - [A sole copy served from a disk that was rolled back](bugs/replication/sole-copy-on-a-rolled-back-disk.md)

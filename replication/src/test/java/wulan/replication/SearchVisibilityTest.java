@@ -219,6 +219,30 @@ final class SearchVisibilityTest {
   }
 
   @Test
+  void searchSeesEveryWriteIfTheRefreshIntervalEndsWhileItWaits() {
+    startShard(2);
+    setRefreshInterval("-1");
+    fixture.putDocument("a", "1");
+    primary.crashNode();
+    replica.machine.losePower();
+    primary.machine.setPoolStalled(NodeRuntime.Pool.WRITE, true);
+    replica.startNode();
+    primary.startNode();
+    fixture.waitUntil(() -> fixture.isActive(primary) && fixture.isActive(replica));
+    fixture.runForMillis(100);
+    assertThat(fixture.findPrimary()).isSameAs(replica);
+    fixture.putDocument("a", "2");
+    Reply<String> search = startSearch(primary, "a");
+    fixture.runForMillis(20);
+    assertThat(search.done).isFalse();
+
+    setRefreshInterval(IndexSettings.REFRESH_INTERVAL.defaultText());
+    primary.machine.setPoolStalled(NodeRuntime.Pool.WRITE, false);
+
+    assertThat(fixture.awaitReply(search)).isEqualTo("2");
+  }
+
+  @Test
   void searchWaitsForAShortBacklogAndTheWriteDoesNot() {
     startShard(2);
     searchDocument(replica, "a");

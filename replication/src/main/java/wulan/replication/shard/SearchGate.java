@@ -76,11 +76,20 @@ public final class SearchGate {
   private void awaitRefresh(long deadlineNanos, Callback<Unit> callback) {
     StoreApplier applier = requireNonNull(copy.findApplier());
     long seqNo = applier.registerSearch();
+    boolean hadInterval = applier.hasRefreshInterval();
     awaitWhileInSync(
         () -> copy.findApplier() == applier && applier.getRefreshedSeqNo() >= seqNo,
         deadlineNanos,
         "timed out until the copy on this node has indexed the acknowledged writes",
-        callback);
+        callback.onResult(
+            done -> {
+              // Once the index has no refresh interval, the search needs every acknowledged write.
+              if (hadInterval && !applier.hasRefreshInterval()) {
+                awaitRefresh(deadlineNanos, callback);
+              } else {
+                callback.onSuccess(done);
+              }
+            }));
   }
 
   private void awaitWhileInSync(
