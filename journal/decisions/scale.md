@@ -169,3 +169,16 @@ Machines keep 8 cores. Smaller ones would leave the same share of the nodes on s
 
 **A run at half of the count** (200 nodes, 60 indices) alternates variants inside the same processes, which one machine cannot do for want of slow hosts and a tunnel.
 Do the exact covers lower the fan-out and the latency at the peak? Do longer polling intervals, more tasks on the loops, or less inlining lower the CPU time?
+
+## Release 0.5.0: questions before the runs
+
+One machine has no tunnel, no slow host among many, and no connections that are idle between two calls. A **rehearsal on 80 nodes** (10 machines, 24 indices, a fifth of the peak) tests the scripts and the schedule, and asks:
+
+1. Writes now wait for slow replicas. Does that dominate the write tail on real noisy hosts?
+2. Which kinds of failure other than 429 occur without a fault, and which rules mark or evict running nodes?
+
+The **run on 400 nodes** then asks:
+
+3. With the lower fan-out and the cheaper requests, what does the peak cost, where does its time go, and is its p99 within 1.5 times that of three pings?
+4. How long are first traffic and a restart of all nodes refused?
+5. Does the loss of a node, a machine, or a zone with the master stay local and within its time, and does a power loss lose a write?

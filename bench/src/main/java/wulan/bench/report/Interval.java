@@ -2,6 +2,8 @@ package wulan.bench.report;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Map;
+import java.util.TreeMap;
 import org.HdrHistogram.Histogram;
 import wulan.bench.workload.OperationKind;
 
@@ -9,6 +11,7 @@ import wulan.bench.workload.OperationKind;
 final class Interval {
   private final Histogram searches = Histograms.createHistogram();
   private final Histogram writes = Histograms.createHistogram();
+  private final Map<String, Long> failureCountsByKind = new TreeMap<>();
   private long operationCount;
   private long failureCount;
   private long rejectedCount;
@@ -31,6 +34,10 @@ final class Interval {
     }
   }
 
+  void recordFailureKind(String failureKind) {
+    failureCountsByKind.merge(failureKind, 1L, Long::sum);
+  }
+
   void recordLateRequest() {
     lateCount++;
   }
@@ -43,6 +50,7 @@ final class Interval {
     json.put("operations", operationCount).put("failures", failureCount);
     json.put("rejected", rejectedCount).put("late_requests", lateCount);
     json.put("violations", violationCount).put("longest_write_wait_ms", longestWriteWaitMillis);
+    failureCountsByKind.forEach(json.putObject("failure_kinds")::put);
     Histograms.describeHistogram(json.putObject("search"), searches);
     Histograms.describeHistogram(json.putObject("write"), writes);
     return json;
@@ -57,6 +65,8 @@ final class Interval {
     violationCount += json.path("violations").asLong();
     longestWriteWaitMillis =
         Math.max(longestWriteWaitMillis, json.path("longest_write_wait_ms").asDouble());
+    json.path("failure_kinds")
+        .forEachEntry((kind, count) -> failureCountsByKind.merge(kind, count.asLong(), Long::sum));
     Histograms.addDescription(searches, json.path("search"));
     Histograms.addDescription(writes, json.path("write"));
   }

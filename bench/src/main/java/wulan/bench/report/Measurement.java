@@ -98,6 +98,11 @@ public final class Measurement {
     }
   }
 
+  /** Counts a failure that {@link #recordOperation} has recorded under {@code failureKind}. */
+  public synchronized void recordFailureKind(int secondIndex, String failureKind) {
+    updateSecond(secondIndex, second -> second.recordFailureKind(failureKind));
+  }
+
   /** Records the time from a request's scheduled time until the generator sent it. */
   public synchronized void recordGeneratorLag(int secondIndex, long lagNanos) {
     recordLatency(Latency.GENERATOR_LAG, lagNanos);

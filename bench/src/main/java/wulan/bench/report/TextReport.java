@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** Prints the JSON form of a {@link Measurement} as text. */
@@ -27,6 +29,7 @@ public final class TextReport {
       printLatencies(result.path("latencies"), output);
       output.println(formatPairs(result.path("counts")));
     }
+    printFailureKinds(result.path("seconds"), output);
     result.path("error_examples").forEach(example -> output.println("ERROR " + example.asText()));
     result
         .path("violation_examples")
@@ -64,7 +67,19 @@ public final class TextReport {
           window.at("/write/p99_ms").asDouble(),
           window.path("longest_write_wait_ms").asDouble());
     }
+    printFailureKinds(windows, output);
     output.flush();
+  }
+
+  private static void printFailureKinds(
+      Iterable<? extends JsonNode> intervals, PrintWriter output) {
+    Map<String, Long> countsByKind = new TreeMap<>();
+    for (JsonNode interval : intervals) {
+      interval
+          .path("failure_kinds")
+          .forEachEntry((kind, count) -> countsByKind.merge(kind, count.asLong(), Long::sum));
+    }
+    countsByKind.forEach((kind, count) -> output.println("FAILURES " + count + " " + kind));
   }
 
   private static void printLatencies(JsonNode latencies, PrintWriter output) {

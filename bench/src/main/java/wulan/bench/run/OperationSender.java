@@ -25,7 +25,8 @@ import wulan.bench.workload.Write;
  */
 final class OperationSender {
   /** A request's scheduled time and outcome. */
-  private record Completion(long scheduledNanos, long endNanos, HttpResult result) {}
+  private record Completion(
+      long scheduledNanos, long endNanos, HttpResult result, FailureKinds failureKinds) {}
 
   private interface CompletionHandler {
     void handleCompletion(Completion completion) throws IOException;
@@ -68,6 +69,7 @@ final class OperationSender {
           for (int position = 0; position < writes.size(); position++) {
             completeWrite(
                 writes.get(position),
+                position,
                 statuses == null ? result.status() : statuses.get(position),
                 completion);
           }
@@ -124,7 +126,7 @@ final class OperationSender {
         });
   }
 
-  private void completeWrite(Write write, int status, Completion completion) {
+  private void completeWrite(Write write, int itemIndex, int status, Completion completion) {
     IndexModel indexModel = model.getIndex(write.index());
     if (status == 200 || status == 201) {
       indexModel.acknowledgeWrite(write.listing(), model.convertToMillis(completion.endNanos()));
@@ -134,7 +136,7 @@ final class OperationSender {
       }
       return;
     }
-    recordOperation(write.kind(), classifyFailure(status), completion);
+    recordOperation(write.kind(), itemIndex, classifyFailure(status), completion);
     if (status == 404) {
       // The write stays pending, so that a missing listing is reported once.
       recordViolation(
@@ -159,7 +161,9 @@ final class OperationSender {
         call,
         result -> {
           try {
-            handler.handleCompletion(new Completion(scheduledNanos, System.nanoTime(), result));
+            handler.handleCompletion(
+                new Completion(
+                    scheduledNanos, System.nanoTime(), result, new FailureKinds(result)));
           } catch (IOException | RuntimeException e) {
             recordViolation(
                 new Violation(
@@ -171,6 +175,11 @@ final class OperationSender {
   }
 
   private void recordOperation(OperationKind kind, Counter outcome, Completion completion) {
+    recordOperation(kind, 0, outcome, completion);
+  }
+
+  private void recordOperation(
+      OperationKind kind, int itemIndex, Counter outcome, Completion completion) {
     long scheduledNanos = completion.scheduledNanos();
     if (run.isMeasured(scheduledNanos)) {
       run.measurement.recordOperation(
@@ -179,6 +188,9 @@ final class OperationSender {
           run.getSecondIndex(scheduledNanos),
           completion.endNanos() - scheduledNanos);
       if (outcome != Counter.SUCCESSFUL) {
+        run.measurement.recordFailureKind(
+            run.getSecondIndex(scheduledNanos),
+            completion.failureKinds().describeFailure(kind, itemIndex));
         run.measurement.recordErrorExample(completion.result());
       }
     }

@@ -10,6 +10,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -23,6 +25,7 @@ import wulan.bench.http.ClientSettings;
 import wulan.bench.http.HttpClient;
 import wulan.bench.report.Counter;
 import wulan.bench.report.Measurement;
+import wulan.bench.report.TextReport;
 import wulan.bench.workload.Dataset;
 import wulan.bench.workload.ListingGenerator;
 import wulan.bench.workload.Traffic;
@@ -57,6 +60,12 @@ class BenchmarkTest {
   void countsRejectedWrites() throws IOException {
     Measurement measurement = runWithFault(429, false);
     assertThat(measurement.getCount(Counter.REJECTED)).isEqualTo(writeCount / 10);
+    StringWriter report = new StringWriter();
+    TextReport.printReport(
+        Measurement.mergeJson(List.of(measurement.toJson())).toJson(),
+        false,
+        new PrintWriter(report));
+    assertThat(report.toString()).contains("FAILURES " + writeCount / 10 + " write/429/");
     assertThat(measurement.getViolationExamples()).isEmpty();
   }
 
