@@ -18,7 +18,7 @@ record ForceMerger(
     StoreHealth health,
     SegmentCompactor compactor,
     ValueCollector collector,
-    StoreMaintenance.Shard maintenance) {
+    ShardMaintenance maintenance) {
   /** See {@link ShardStore#forceMerge}. */
   void forceMerge(int maxSegmentCount, LossPolicy lossPolicy, BooleanSupplier isCancelled)
       throws IOException {

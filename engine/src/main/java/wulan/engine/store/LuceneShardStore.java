@@ -52,7 +52,7 @@ public final class LuceneShardStore implements ShardStore {
   private final SegmentCompactor compactor;
   private final ValueCollector collector;
   private final StoreVerifier verifier;
-  private final StoreMaintenance.Shard maintenance;
+  private final ShardMaintenance maintenance;
   private final StoreCommitter committer;
   private final StoreWriter writer;
   private final StoreSearchAccess searchAccess;

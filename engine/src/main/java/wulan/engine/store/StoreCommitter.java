@@ -23,7 +23,7 @@ final class StoreCommitter {
   private final StoreFiles files;
   private final CommitFiles commits;
   private final SegmentCompactor compactor;
-  private final StoreMaintenance.Shard maintenance;
+  private final ShardMaintenance maintenance;
   private final StoreLimits limits;
   private final Object commitLock = new Object();
 
@@ -38,7 +38,7 @@ final class StoreCommitter {
       StoreFiles files,
       CommitFiles commits,
       SegmentCompactor compactor,
-      StoreMaintenance.Shard maintenance,
+      ShardMaintenance maintenance,
       StoreLimits limits) {
     this.state = state;
     this.files = files;

@@ -9,7 +9,7 @@ import wulan.engine.store.shared.MemberStore;
 
 /** A store as its shared index sees it. */
 record StoreMember(
-    StoreState state, Supplier<OrderGoal> orderSupplier, StoreMaintenance.Shard maintenance)
+    StoreState state, Supplier<OrderGoal> orderSupplier, ShardMaintenance maintenance)
     implements MemberStore {
   @Override
   public void readState(IOConsumer<ShardState> reader) throws IOException {

@@ -19,7 +19,7 @@ import wulan.runtime.ShardId;
 final class StoreSearchAccess {
   private final StoreState state;
   private final SegmentCompactor compactor;
-  private final StoreMaintenance.Shard maintenance;
+  private final ShardMaintenance maintenance;
   private final FilterStatistics filterStatistics;
   private final Supplier<IndexSchema> schemaSupplier;
   private final Supplier<OrderGoal> orderSupplier;
@@ -27,7 +27,7 @@ final class StoreSearchAccess {
   StoreSearchAccess(
       StoreState state,
       SegmentCompactor compactor,
-      StoreMaintenance.Shard maintenance,
+      ShardMaintenance maintenance,
       FilterStatistics filterStatistics,
       Supplier<IndexSchema> schemaSupplier,
       Supplier<OrderGoal> orderSupplier) {

@@ -8,10 +8,7 @@ import wulan.engineapi.store.Operation;
 
 /** Applies operations to a store in chunks of a bounded size. Used by one thread at a time. */
 record StoreWriter(
-    StoreState state,
-    TailUsage usage,
-    StoreMaintenance.Shard maintenance,
-    StoreCommitter committer) {
+    StoreState state, TailUsage usage, ShardMaintenance maintenance, StoreCommitter committer) {
   /** These bound how far a tail overshoots its limits, and how long the state's monitor is held. */
   private static final int MAX_CHUNK_OPERATION_COUNT = 128;
 
