@@ -6,7 +6,7 @@ So did `NOT status:sold` that 0.4.0 had stored.
 **Cause.** Saved searches were compiled for the index's mapping, but a write of the listing would have extended it.
 
 **Fix.** `PercolateQuery` compiles them for the mapping after that write. The signatures of that mapping select the saved searches that depend on all fields.
-If two listings of one request give a new field conflicting types, the later one's new fields are still ignored, because a 400 would fail requests whose saved searches never read them.
+[Each listing has its own mapping](listings-shared-their-dynamic-types.md).
 
 **Cost.** A listing with an unmapped field builds a schema, and runs every saved search that has a field pattern, no field or an `analyzer`. Not measured. `dynamic: false` avoids both.
 

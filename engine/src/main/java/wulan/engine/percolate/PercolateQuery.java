@@ -36,6 +36,7 @@ import wulan.engine.index.Cancellation;
 import wulan.engine.index.IdentityQuery;
 import wulan.engine.index.SegmentIndex;
 import wulan.engine.index.SegmentReader;
+import wulan.engine.percolate.PercolatedDocuments.Matches;
 import wulan.engine.query.QueryCompiler;
 import wulan.engine.search.HeapDocuments;
 import wulan.engine.store.MetaFields;
@@ -55,20 +56,9 @@ public final class PercolateQuery extends IdentityQuery {
   /** Above the cost of every other clause, which can exclude a saved search that fails. */
   private static final float MATCH_COST = 1e7f;
 
-  private static final String DOCUMENT_ID = "_id";
-
-  /** What one saved search has matched; {@code slots} are indices of the request's documents. */
-  record Matches(List<Integer> slots, float maxScore) {}
-
   private final Percolate request;
-
-  /** The index's schema with the dynamic fields that writes of the documents would add. */
-  private final IndexSchema schema;
-
-  private final IndexSchema indexSchema;
-  private final long nowMillis;
   private final SavedQueryFields fields;
-  private final HeapDocuments documents;
+  private final PercolatedDocuments documents;
   private final List<DocumentFeatures> features;
 
   /** A search can ask for a segment's scorer once for each range of documents, or for each hit. */
@@ -85,81 +75,21 @@ public final class PercolateQuery extends IdentityQuery {
               .formatted(request.field(), field.getMapping().getTypeName()));
     }
     this.request = request;
-    indexSchema = schema;
-    this.nowMillis = nowMillis;
     fields = new SavedQueryFields(field.getPath());
-    List<List<Document>> blocks = new ArrayList<>();
-    IndexSchema mergedSchema = schema;
-    for (JsonNode source : request.documents()) {
-      Cancellation.getCurrent().checkNow();
-      byte[] json = ExactJson.encodeTree(source);
-      try {
-        mergedSchema = mergedSchema.checkNewSource(DOCUMENT_ID, json);
-      } catch (WulanException failure) {
-        if (mergedSchema == schema || !failure.getKind().isRequestError()) {
-          throw failure;
-        }
-        // The source conflicts with the dynamic fields of an earlier one, so its own are ignored.
-        IndexSchema sourceSchema = schema.checkNewSource(DOCUMENT_ID, json);
-        blocks.add(
-            parseDocument(json, sourceSchema).stream()
-                .map(document -> removeNewFields(document, schema, sourceSchema))
-                .toList());
-        continue;
-      }
-      blocks.add(parseDocument(json, mergedSchema));
-    }
-    IndexSchema finalSchema = mergedSchema;
-    this.schema = finalSchema;
     try {
-      // Each source has passed the limit of steps of one write, so they do not share the query's.
-      documents =
-          StepBudget.createShared(schema.getAnalyzers().getStoredTextOrigin())
-              .runInSharedScope(() -> new HeapDocuments(finalSchema, blocks));
-      features = DocumentFeatures.readFeatures(documents, mergedSchema);
+      documents = new PercolatedDocuments(request.documents(), schema, nowMillis);
+      features = documents.readFeatures();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
-  }
-
-  private static List<Document> parseDocument(byte[] json, IndexSchema sourceSchema) {
-    Operation operation =
-        new Operation(
-            1,
-            0,
-            DOCUMENT_ID,
-            null,
-            1,
-            json,
-            sourceSchema.getMapping().version(),
-            Operation.NO_EXTERNAL_VERSION,
-            0);
-    TaskMemory.reserveBytes(sourceSchema.estimateIndexingBytes(operation));
-    List<Document> block = sourceSchema.parseDocument(operation);
-    MetaFields.addFields(block, operation);
-    return block;
-  }
-
-  /**
-   * Returns {@code document} without the fields that {@code sourceSchema} adds to {@code schema}.
-   */
-  private static Document removeNewFields(
-      Document document, IndexSchema schema, IndexSchema sourceSchema) {
-    Document mapped = new Document();
-    for (IndexableField field : document) {
-      if (schema.findField(field.name()) != null || sourceSchema.findField(field.name()) == null) {
-        mapped.add(field);
-      }
-    }
-    return mapped;
   }
 
   Percolate getRequest() {
     return request;
   }
 
-  QueryCompiler createCompiler() {
-    return QueryCompiler.createForSavedQuery(schema, nowMillis);
+  PercolatedDocuments getDocuments() {
+    return documents;
   }
 
   /** Returns the saved search of {@code doc}, or null if it has none. */
@@ -168,35 +98,13 @@ public final class PercolateQuery extends IdentityQuery {
     return chunks.advanceExact(doc) ? SavedQueryFields.readQuery(chunks) : null;
   }
 
-  /**
-   * A saved search that fails with the documents' dynamic fields runs on the mapped fields only.
-   */
-  Matches findMatches(SavedQuery saved, boolean scored) throws IOException {
-    try {
-      return findMatches(saved, scored, createCompiler());
-    } catch (WulanException failure) {
-      if (schema == indexSchema || !failure.getKind().isRequestError()) {
-        throw failure;
-      }
-      return findMatches(saved, scored, QueryCompiler.createForSavedQuery(indexSchema, nowMillis));
-    }
-  }
-
-  private Matches findMatches(SavedQuery saved, boolean scored, QueryCompiler compiler)
-      throws IOException {
-    List<Integer> slots = new ArrayList<>(1);
-    float maxScore =
-        documents.findMatches(compiler.compileQuery(saved.getQuery()), scored, slots::add);
-    return new Matches(slots, maxScore);
-  }
-
   /** A failure names the saved search, because it fails every percolation until it is removed. */
   private Matches verifyCandidate(LeafReaderContext leaf, int doc, boolean scored)
       throws IOException {
     Cancellation.getCurrent().checkNow();
     try {
       SavedQuery saved = findSavedQuery(leaf, doc);
-      return saved == null ? new Matches(List.of(), 0) : findMatches(saved, scored);
+      return saved == null ? Matches.NONE : documents.findMatches(saved, scored);
     } catch (WulanException failure) {
       if (!failure.getKind().isRequestError()) {
         throw failure;
@@ -226,7 +134,7 @@ public final class PercolateQuery extends IdentityQuery {
     if (candidates == null) {
       candidates =
           new CandidateSelector(fields, leaf)
-              .selectCandidates(features, MappingSignatures.getSignatures(schema));
+              .selectCandidates(features, documents.getSignatures());
       candidatesBySegment.put(segment, candidates);
     }
     return candidates;
@@ -243,11 +151,11 @@ public final class PercolateQuery extends IdentityQuery {
       @Override
       public Explanation explain(LeafReaderContext leaf, int doc) throws IOException {
         Matches matches = verifyCandidate(leaf, doc, true);
-        return matches.slots.isEmpty()
+        return matches.slots().isEmpty()
             ? Explanation.noMatch("the saved search matches no document")
             : Explanation.match(
-                boost * matches.maxScore,
-                "the saved search matches the documents " + matches.slots);
+                boost * matches.maxScore(),
+                "the saved search matches the documents " + matches.slots());
       }
 
       @Override
@@ -274,8 +182,8 @@ public final class PercolateQuery extends IdentityQuery {
                 return false;
               }
               Matches found = verifyCandidate(leaf, doc, scored);
-              score = boost * found.maxScore;
-              return !found.slots.isEmpty();
+              score = boost * found.maxScore();
+              return !found.slots().isEmpty();
             }
 
             @Override

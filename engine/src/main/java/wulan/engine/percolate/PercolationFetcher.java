@@ -3,11 +3,13 @@ package wulan.engine.percolate;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.lucene.index.LeafReaderContext;
 import org.jspecify.annotations.Nullable;
 import wulan.api.query.Highlight;
+import wulan.engine.document.IndexSchema;
 import wulan.engine.highlight.Highlighter;
 import wulan.runtime.Json;
 import wulan.runtime.memory.ResponseBudget;
@@ -32,7 +34,8 @@ public final class PercolationFetcher {
       throws IOException {
     for (PercolateQuery query : queries) {
       SavedQuery saved = query.findSavedQuery(leaf, doc);
-      List<Integer> slots = saved == null ? List.of() : query.findMatches(saved, false).slots();
+      PercolatedDocuments percolated = query.getDocuments();
+      List<Integer> slots = saved == null ? List.of() : percolated.findMatches(saved, false).slots();
       if (saved == null || slots.isEmpty()) {
         continue;
       }
@@ -46,9 +49,14 @@ public final class PercolationFetcher {
         continue;
       }
       List<JsonNode> documents = query.getRequest().documents();
-      Highlighter highlighter =
-          new Highlighter(highlight, saved.getQuery(), query.createCompiler(), null);
+      Map<IndexSchema, Highlighter> highlighters = new HashMap<>();
       for (int slot : slots) {
+        Highlighter highlighter =
+            highlighters.computeIfAbsent(
+                percolated.getSchema(slot),
+                schema ->
+                    new Highlighter(
+                        highlight, saved.getQuery(), percolated.createCompiler(schema), null));
         String prefix =
             (queries.size() == 1 ? "" : name + "_") + (documents.size() == 1 ? "" : slot + "_");
         addHighlights(highlighter.highlightFields(documents.get(slot)), prefix, budget, extras);

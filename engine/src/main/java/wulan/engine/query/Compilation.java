@@ -276,7 +276,53 @@ final class Compilation {
   private Query compileLeaf(String path, Function<SchemaField, Query> factory) {
     countLeaf();
     SchemaField field = findLeafField(path);
-    return field == null ? MATCH_NONE : adaptToLevel(field, factory.apply(field));
+    if (field == null) {
+      return MATCH_NONE;
+    }
+    return Objects.requireNonNull(
+        FieldMatch.createLeniently(
+            compiler.isUnvalidated(field), () -> adaptToLevel(field, factory.apply(field))));
+  }
+
+  /**
+   * Applies {@code factory} to {@code fields}, without the unvalidated ones on which it is invalid.
+   * The query matches nothing if no field remains.
+   */
+  @Nullable Query compileOnFields(
+      List<BoostedField> fields, Function<List<BoostedField>, @Nullable Query> factory) {
+    int initialLeafCount = leafCount;
+    try {
+      return factory.apply(fields);
+    } catch (WulanException | IllegalArgumentException exception) {
+      if (!QueryCompiler.isInvalidQuery(exception)) {
+        throw exception;
+      }
+      List<BoostedField> validFields = new ArrayList<>();
+      for (BoostedField boosted : fields) {
+        leafCount = initialLeafCount;
+        if (!compiler.isUnvalidated(boosted.field()) || isValidOnField(boosted, factory)) {
+          validFields.add(boosted);
+        }
+      }
+      if (validFields.size() == fields.size()) {
+        throw exception;
+      }
+      leafCount = initialLeafCount;
+      return validFields.isEmpty() ? MATCH_NONE : factory.apply(validFields);
+    }
+  }
+
+  private static boolean isValidOnField(
+      BoostedField field, Function<List<BoostedField>, @Nullable Query> factory) {
+    try {
+      Query _ = factory.apply(List.of(field));
+      return true;
+    } catch (WulanException | IllegalArgumentException exception) {
+      if (!QueryCompiler.isInvalidQuery(exception)) {
+        throw exception;
+      }
+      return false;
+    }
   }
 
   /**
@@ -341,7 +387,7 @@ final class Compilation {
       return MATCH_NONE;
     }
     Query query =
-        new FieldMatch(this, field, options, Boolean.TRUE.equals(options.lenient()))
+        new FieldMatch(this, field, options, Boolean.TRUE.equals(options.lenient()) || compiler.isUnvalidated(field))
             .findQuery(match.type(), match.text(), options.slop());
     if (query == null) {
       return options.matchesAllWithoutTerms() ? MATCH_ALL : MATCH_NONE;
@@ -369,7 +415,9 @@ final class Compilation {
   private Query compileNested(Nested nested) {
     String path = nested.path();
     SchemaField field = schema.findField(path);
-    if (field == null && nested.ignoreUnmapped()) {
+    if (field == null
+        ? nested.ignoreUnmapped()
+        : field.getType() != FieldType.NESTED && compiler.isUnvalidated(field)) {
       return MATCH_NONE;
     } else if (field == null || field.getType() != FieldType.NESTED) {
       throw WulanException.createIllegalArgument(

@@ -32,7 +32,7 @@ record GeoQueries(Compilation compilation) {
             request.ignoreUnmapped(),
             name -> LatLonDocValuesField.newSlowPolygonQuery(name, polygon));
     SchemaField field = compilation.findLeafField(request.field());
-    return field == null
+    return field == null || field.getType() != FieldType.GEO_POINT
         ? query
         : new ColumnQuery(field.getPath(), new ColumnQuery.Area(polygon), () -> query);
   }
@@ -103,7 +103,9 @@ record GeoQueries(Compilation compilation) {
 
     compilation.countLeaf();
     SchemaField field = compilation.findLeafField(path);
-    if (field == null && ignoreUnmapped) {
+    if (field == null
+        ? ignoreUnmapped
+        : field.getType() != FieldType.GEO_POINT && compilation.compiler.isUnvalidated(field)) {
       return Compilation.MATCH_NONE;
     } else if (field == null || field.getType() != FieldType.GEO_POINT) {
       throw WulanException.createIllegalArgument("failed to find geo_point field [" + path + "]");

@@ -99,6 +99,16 @@ final class MultiFieldMatch {
       String text,
       MatchOptions options,
       @Nullable String minimumShouldMatch) {
+    return compilation.compileOnFields(
+        fields, validFields -> findDisjunction(validFields, type, text, options, minimumShouldMatch));
+  }
+
+  private @Nullable Query findDisjunction(
+      List<BoostedField> fields,
+      MultiMatchType type,
+      String text,
+      MatchOptions options,
+      @Nullable String minimumShouldMatch) {
     float tieBreaker = Objects.requireNonNullElse(match.tieBreaker(), type.defaultTieBreaker);
     List<Query> disjuncts = new ArrayList<>();
     for (List<BoostedField> group : groupFields(fields, type, options)) {
@@ -126,6 +136,12 @@ final class MultiFieldMatch {
 
   /** Combines the queries that {@code factory} returns for each field; null if there is none. */
   @Nullable Query createPerField(
+      List<BoostedField> fields, float tieBreaker, Function<SchemaField, @Nullable Query> factory) {
+    return compilation.compileOnFields(
+        fields, validFields -> combinePerField(validFields, tieBreaker, factory));
+  }
+
+  private @Nullable Query combinePerField(
       List<BoostedField> fields, float tieBreaker, Function<SchemaField, @Nullable Query> factory) {
     List<Query> disjuncts = new ArrayList<>();
     for (BoostedField boosted : fields) {

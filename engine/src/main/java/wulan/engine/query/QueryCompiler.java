@@ -13,6 +13,7 @@ import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
 import org.jspecify.annotations.Nullable;
 import wulan.api.script.Script;
 import wulan.engine.document.IndexSchema;
+import wulan.engine.document.SchemaField;
 import wulan.engine.percolate.PercolateQuery;
 import wulan.runtime.Limit;
 import wulan.runtime.Wildcards;
@@ -45,6 +46,7 @@ public final class QueryCompiler {
   private final long nowMillis;
   private @Nullable Set<Script> scripts;
   private @Nullable KnnScope knnScope;
+  private @Nullable IndexSchema validatedSchema;
   private volatile boolean readClock;
 
   /**
@@ -66,6 +68,7 @@ public final class QueryCompiler {
     QueryCompiler copy = new QueryCompiler(index, schema, nowMillis);
     copy.patterns.addUsage(patterns);
     copy.knnScope = knnScope;
+    copy.validatedSchema = validatedSchema;
     return copy;
   }
 
@@ -73,6 +76,20 @@ public final class QueryCompiler {
   public QueryCompiler setKnnScope(KnnScope scope) {
     knnScope = scope;
     return this;
+  }
+
+  /**
+   * Names the schema for which a saved search was validated. Each clause then ignores the further
+   * fields on which it is invalid. Call it first.
+   */
+  public QueryCompiler setValidatedSchema(IndexSchema newValidatedSchema) {
+    validatedSchema = newValidatedSchema;
+    return this;
+  }
+
+  /** Returns whether {@code field} is absent from the schema of {@link #setValidatedSchema}. */
+  boolean isUnvalidated(SchemaField field) {
+    return validatedSchema != null && validatedSchema.findField(field.getPath()) == null;
   }
 
   public KnnScope getKnnScope() {

@@ -1,5 +1,6 @@
 package wulan.server.query;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -8,7 +9,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -19,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.runtime.Json;
 import wulan.server.TestCluster;
 
@@ -150,9 +152,6 @@ class PercolatorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A type conflict with an earlier listing drops all unmapped fields of a listing.",
-      withExceptions = AssertionError.class)
   void searchesADynamicFieldWhoseTypeDiffersBetweenTwoListings() {
     createIndex(
         "conflicting",
@@ -181,9 +180,6 @@ class PercolatorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A saved search that fails on one dynamic field ignores all of them.",
-      withExceptions = AssertionError.class)
   void searchesADynamicTextFieldBesideADynamicNumericField() {
     createIndex(
         "mixed",
@@ -194,15 +190,98 @@ class PercolatorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A listing's dynamic field gets the numeric type of an earlier listing.",
-      withExceptions = AssertionError.class)
   void infersTheNumericTypeOfEachListingSeparately() {
     createIndex("numeric", "'title':{'type':'text'}", "{'multi_match':{'query':'27'}}");
     List<ObjectNode> listings =
         List.of(Json.createObject().put("wheel", 26), Json.createObject().put("wheel", 27.5));
 
     assertThat(findPairs("numeric", listings, 0)).isEmpty();
+  }
+
+  @Test
+  void matchesEachListingOfARequestAsIfItWereAlone() {
+    createIndex(
+        "independent",
+        "'title':{'type':'text','analyzer':'english'},'attr':{'type':'object'}",
+        "{'query_string':{'query':'the AND bike','fields':['title','attr.*']}}",
+        "{'query_string':{'query':'attr.\\\\*:[26 TO 27]'}}",
+        "{'query_string':{'query':'bike AND NOT attr.\\\\*:lar*'}}",
+        "{'multi_match':{'query':'large','fields':['attr.*'],'type':'cross_fields'}}",
+        "{'multi_match':{'query':'lar','fields':['attr.*'],'type':'phrase_prefix'}}",
+        "{'simple_query_string':{'query':'true','fields':['attr.*']}}",
+        "{'exists':{'field':'attr'}}",
+        "{'script':{'script':{'source':'doc.containsKey(params.name)','params':{'name':'attr.size'}}}}",
+        "{'match':{'title':'bike'}}");
+    List<ObjectNode> listings = new ArrayList<>();
+    for (String size :
+        List.of("26", "27.5", "'large'", "true", "'2020-01-01'", "{'frame':'large'}", "null")) {
+      for (String title : List.of("bike", "desk")) {
+        String json = "{'title':'%s','attr':{'size':%s}}".formatted(title, size);
+        listings.add((ObjectNode) Json.parseJson(json.replace('\'', '"').getBytes(UTF_8)));
+      }
+    }
+    for (int seed = 0; seed < 5; seed++) {
+      Collections.shuffle(listings, new Random(seed));
+      Set<String> singlePairs = new TreeSet<>();
+      for (int slot = 0; slot < listings.size(); slot++) {
+        singlePairs.addAll(findPairs("independent", listings.subList(slot, slot + 1), slot));
+      }
+
+      assertThat(singlePairs.stream().map(pair -> pair.charAt(0)).distinct()).hasSize(9);
+      assertThat(findPairs("independent", listings, 0)).containsExactlyElementsOf(singlePairs);
+    }
+  }
+
+  @Test
+  void ignoresADynamicFieldOnlyInTheClausesThatAreInvalidOnIt() {
+    createIndex(
+        "clauses",
+        "'title':{'type':'text','analyzer':'english'}",
+        "{'query_string':{'query':'bike AND 2020','fields':['title','attr.*']}}",
+        "{'query_string':{'query':'bike AND the','fields':['title','attr.*']}}",
+        "{'query_string':{'query':'title:bike AND red','fields':['attr.*']}}",
+        "{'query_string':{'query':'bike AND NOT 2020','fields':['title','attr.*']}}");
+
+    assertThat(percolate("clauses", "{'title':'bike','attr':{'year':2020}}"))
+        .containsExactly("0", "1");
+  }
+
+  @Test
+  void highlightsTheDynamicFieldsOfEachListing() {
+    createIndex(
+        "highlighted",
+        "'title':{'type':'text'}",
+        "{'multi_match':{'query':'bike','fields':['title','attr.*']}}");
+
+    JsonNode highlights =
+        searchListings(
+                "highlighted",
+                "{'title':'bike','attr':{'kind':2020}},{'attr':{'year':2020,'kind':'red bike'}}",
+                ",'highlight':{'fields':{'*':{}}}")
+            .at("/hits/hits/0/highlight");
+
+    assertThat(highlights.fieldNames()).toIterable().containsOnly("0_title", "1_attr.kind");
+    assertThat(highlights.at("/1_attr.kind/0").asText()).isEqualTo("red <em>bike</em>");
+  }
+
+  @Test
+  void scoresMappedFieldsWithTheStatisticsOfAllListings() {
+    createIndex("scored", "'title':{'type':'text'}", "{'match':{'title':'bike'}}");
+    String listings = "{'title':'bike'%s},{'title':'red desk'%s}";
+
+    assertThat(
+            searchListings("scored", listings.formatted(",'size':1", ",'size':'large'"), "")
+                .at("/hits/hits"))
+        .hasSize(1)
+        .isEqualTo(searchListings("scored", listings.formatted("", ""), "").at("/hits/hits"));
+  }
+
+  private static JsonNode searchListings(String index, String listings, String options) {
+    return cluster.sendExpecting(
+        200,
+        "POST",
+        "/" + index + "/_search",
+        "{'query':{'percolate':{'field':'query','documents':[%s]}}%s}".formatted(listings, options));
   }
 
   @Test
