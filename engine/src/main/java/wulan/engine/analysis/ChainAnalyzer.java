@@ -1,5 +1,7 @@
 package wulan.engine.analysis;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.Reader;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -22,15 +24,17 @@ final class ChainAnalyzer extends Analyzer {
    *
    * @param normalizing whether it also applies to normalizers and to wildcard and prefix terms
    * @param synonymPrefixes null unless the filter is a {@code synonym_graph}
+   * @param graphStage for a {@code synonym} filter, the {@code synonym_graph} with its rules
    */
   record Stage<T>(
       String name,
       String type,
       UnaryOperator<T> wrapper,
       boolean normalizing,
-      @Nullable SynonymPrefixes synonymPrefixes) {
+      @Nullable SynonymPrefixes synonymPrefixes,
+      @Nullable Stage<T> graphStage) {
     Stage(String name, String type, UnaryOperator<T> wrapper, boolean normalizing) {
-      this(name, type, wrapper, normalizing, null);
+      this(name, type, wrapper, normalizing, null, null);
     }
   }
 
@@ -150,6 +154,16 @@ final class ChainAnalyzer extends Analyzer {
 
   ChainAnalyzer removeSynonyms() {
     return getSubchain(tokenFilters.stream().filter(stage -> !addsSynonyms(stage)).toList());
+  }
+
+  /** Returns this analyzer with a {@code synonym_graph} for each {@code synonym} filter, if any. */
+  @Nullable ChainAnalyzer findGraphVariant() {
+    if (!hasSynonyms || tokenFilters.stream().allMatch(stage -> stage.graphStage() == null)) {
+      return null;
+    }
+    return subchains.computeIfAbsent(
+        tokenFilters.stream().map(stage -> requireNonNullElse(stage.graphStage(), stage)).toList(),
+        this::withTokenFilters);
   }
 
   /** Returns this analyzer with only its first {@code filterCount} token filters. */

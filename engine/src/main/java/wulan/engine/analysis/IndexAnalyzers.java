@@ -403,7 +403,10 @@ public final class IndexAnalyzers {
               stageType,
               FilterGuard.guardFilter(name, stageType, filter),
               TokenFilters.NORMALIZING_TYPES.contains(type) || type.equals("icu_transform"),
-              type.equals("synonym_graph") ? new SynonymPrefixes(options, precedingChain) : null);
+              type.equals("synonym_graph") ? new SynonymPrefixes(options, precedingChain) : null,
+              filter instanceof SynonymFilterFactory factory && !factory.emitsGraph()
+                  ? new ChainAnalyzer.Stage<>(name, "synonym_graph", FilterGuard.guardFilter(name, "synonym_graph", factory.toGraphFactory()), false)
+                  : null);
         });
   }
 

@@ -97,7 +97,6 @@ final class TokenFilters {
   private TokenFilters() {}
 
   /** {@code precedingChain} is the analyzer so far, with which synonym rules are analyzed. */
-  @SuppressWarnings("deprecation") // The type synonym names a deprecated filter.
   static UnaryOperator<TokenStream> createTokenFilter(
       String type,
       ComponentOptions options,
@@ -145,13 +144,7 @@ final class TokenFilters {
         boolean ignoreCase =
             options.hasNewOption("ignore_case") && options.getBoolean("ignore_case", false);
         SynonymMap synonyms = SynonymRules.parseSynonyms(options, precedingChain, ignoreCase);
-        yield input ->
-            synonyms.fst == null
-                ? input
-                : type.equals("synonym")
-                    ? new org.apache.lucene.analysis.synonym.SynonymFilter(
-                        input, synonyms, ignoreCase)
-                    : new SynonymGraphFilter(input, synonyms, ignoreCase);
+        yield new SynonymFilterFactory(synonyms, ignoreCase, type.equals("synonym_graph"));
       }
       case "edge_ngram", "ngram" -> {
         int minimum = options.getInt("min_gram", 1);

@@ -76,6 +76,7 @@ public final class TokenGraph {
   private final NavigableMap<Integer, List<Token>> tokensByPosition = new TreeMap<>();
   private final NavigableMap<Integer, List<BytesRef>> termsByPosition = new TreeMap<>();
   private boolean hasUnequalAlternatives;
+  private boolean hasLongTokens;
   private boolean hasSynonyms;
   private boolean hasPlaceholders;
   private boolean endsWithToken;
@@ -97,6 +98,23 @@ public final class TokenGraph {
     boolean indexDropsGaps =
         indexAnalyzer instanceof ChainAnalyzer chain && chain.hasSynonymsAfterRemoval();
     return readTokens(analyzer, indexAnalyzer, field, text, !indexDropsGaps);
+  }
+
+  /**
+   * Analyzes {@code text} as if each {@code synonym} filter were a {@code synonym_graph}. The former
+   * puts the further words of a synonym at the positions of the text's next words, so that either
+   * satisfies a query. Returns null if the text has no such synonym, and for a phrase if the index
+   * has the positions of a synonym filter too.
+   */
+  public static @Nullable TokenGraph findSynonymGraph(
+      Analyzer analyzer, Analyzer indexAnalyzer, String field, String text, boolean isPhrase) {
+    ChainAnalyzer variant = analyzer instanceof ChainAnalyzer chain ? chain.findGraphVariant() : null;
+    if (variant == null
+        || (isPhrase && indexAnalyzer instanceof ChainAnalyzer chain && chain.hasSynonyms())) {
+      return null;
+    }
+    TokenGraph graph = readTokens(variant, indexAnalyzer, field, text, isPhrase);
+    return graph.hasSynonyms && graph.hasLongTokens && graph.hasUnequalAlternatives ? graph : null;
   }
 
   /** Returns the tokens of {@code analyzer} as an index receives them, without placeholders. */
@@ -316,7 +334,7 @@ public final class TokenGraph {
     for (int tokenCount = 0; stream.incrementToken(); tokenCount++) {
       checkClauseCount(tokenCount / MAX_TOKENS_PER_CLAUSE);
       position = Math.max(0, position + increment.getPositionIncrement());
-      hasUnequalAlternatives |= length.getPositionLength() > 1;
+      hasLongTokens |= length.getPositionLength() > 1;
       BytesRef term = null;
       if (!RemovedTokenMarker.isPlaceholder(type.type())) {
         TaskMemory.reserveBytes(bytes.getBytesRef().length);
@@ -336,6 +354,7 @@ public final class TokenGraph {
       hasSynonyms |= tokens.getLast().isSynonym();
     }
     stream.end();
+    hasUnequalAlternatives = hasLongTokens;
     if (hasPlaceholders) {
       for (List<Token> tokens : tokensByPosition.values()) {
         dropRemovedVariants(tokens);

@@ -79,7 +79,8 @@ class FieldMatch {
    */
   final @Nullable Query findAnalyzedPrefixQuery(String text, @Nullable String rewrite) {
     Analyzer analyzer = selectAnalyzer(compilation, field, options.analyzer(), false);
-    TokenGraph graph = analyzeText(analyzer, text, false);
+    TokenGraph synonymGraph = findSynonymGraph(analyzer, text, false);
+    TokenGraph graph = synonymGraph == null ? analyzeText(analyzer, text, false) : synonymGraph;
     if (graph.getTermsByPosition().isEmpty()) {
       return null;
     }
@@ -147,7 +148,8 @@ class FieldMatch {
               + field.getMapping().getTypeName()
               + "]");
     }
-    TokenGraph graph = analyzeText(analyzer, text, true);
+    TokenGraph synonymGraph = findSynonymGraph(analyzer, text, true);
+    TokenGraph graph = synonymGraph == null ? analyzeText(analyzer, text, true) : synonymGraph;
     NavigableMap<Integer, List<BytesRef>> termsByPosition = graph.getTermsByPosition();
     if (termsByPosition.isEmpty()) {
       return null;
@@ -190,13 +192,27 @@ class FieldMatch {
     return phrases.size() == 1 ? phrase : new DisjunctionMaxQuery(phrases, 0);
   }
 
-  /** A text that exceeds a limit of analysis is an error even if the query is lenient. */
   private TokenGraph analyzeText(Analyzer analyzer, String text, boolean isPhrase) {
     Analyzer indexAnalyzer = field.getIndexAnalyzer().analyzer();
-    try {
-      return isPhrase
+    return requireNonNull(runAnalysis(
+        () -> isPhrase
           ? TokenGraph.analyzePhrase(analyzer, indexAnalyzer, field.getPath(), text)
-          : TokenGraph.analyzeText(analyzer, indexAnalyzer, field.getPath(), text);
+          : TokenGraph.analyzeText(analyzer, indexAnalyzer, field.getPath(), text)));
+  }
+
+  /** Returns null unless the query requires several terms; see {@link TokenGraph#findSynonymGraph}. */
+  private @Nullable TokenGraph findSynonymGraph(Analyzer analyzer, String text, boolean isPhrase) {
+    if (!isPhrase && !options.requiresAllTerms() && options.minimumShouldMatch() == null) {
+      return null;
+    }
+    return runAnalysis(
+        () -> TokenGraph.findSynonymGraph(analyzer, field.getIndexAnalyzer().analyzer(), field.getPath(), text, isPhrase));
+  }
+
+  /** A text that exceeds a limit of analysis is an error even if the query is lenient. */
+  private static @Nullable TokenGraph runAnalysis(Supplier<@Nullable TokenGraph> analysis) {
+    try {
+      return analysis.get();
     } catch (WulanException exception) {
       throw QueryCompiler.isInvalidQuery(exception)
           ? new PatternLimitException(exception.getFailure().reason())
@@ -245,7 +261,8 @@ class FieldMatch {
   }
 
   private @Nullable Query findBooleanQuery(Analyzer analyzer, String text, boolean endsWithPrefix) {
-    TokenGraph graph = analyzeText(analyzer, text, false);
+    TokenGraph synonymGraph = findSynonymGraph(analyzer, text, false);
+    TokenGraph graph = synonymGraph == null ? analyzeText(analyzer, text, false) : synonymGraph;
     NavigableMap<Integer, List<BytesRef>> termsByPosition = graph.getTermsByPosition();
     if (termsByPosition.isEmpty()) {
       return null;
@@ -262,7 +279,7 @@ class FieldMatch {
       return createGraphQuery(
           graph,
           document,
-          options.synonymPhrases() && field.getMapping().hasPositions(),
+          synonymGraph == null && options.synonymPhrases() && field.getMapping().hasPositions(),
           createPrefix);
     }
     List<Query> clauses = createTextClauses(graph, document, createPrefix);

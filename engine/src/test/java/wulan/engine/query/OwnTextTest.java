@@ -18,7 +18,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.engine.analysis.TokenGraph;
 import wulan.engine.cases.LocalIndices;
 import wulan.engine.cases.Scenario;
@@ -332,9 +331,6 @@ class OwnTextTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A trailing stop word makes the later words of a synonym optional.",
-      withExceptions = AssertionError.class)
   void requiresEachWordOfASynonymBeforeATrailingStopWord() throws IOException {
     ObjectNode definition = createDefinition(List.of("stop"), List.of("flat", "stop"), "text");
     definition
@@ -345,6 +341,47 @@ class OwnTextTest {
         createIndices("trailing", definition, List.of("new bike", "new york bike"))) {
       assertThat(listIds(runSearch(indices, QUERIES.get(4).formatted("bike nyc for"))))
           .doesNotContain("new bike");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "stop, flat stop, bike nyc for",
+    "stop, flat stop, nyc for bike",
+    "stop, flat stop, for nyc of the bike",
+    "stop, stop flat, bike nyc for",
+    "stop porter_stem, flat stop porter_stem, bikes nyc for",
+    "long, flat long, bike nyc x",
+    "lowercase, flat, nyc bike",
+    "flat stop, flat stop, bike nyc for",
+    "flat, flat, nyc bike"
+  })
+  void requiresEachWordOfAFlatSynonymAndOfTheText(
+      String indexFilters, String searchFilters, String text) throws IOException {
+    ObjectNode definition =
+        createDefinition(splitWords(indexFilters), splitWords(searchFilters), "text");
+    definition
+        .withObject("/settings/analysis/filter/flat")
+        .putArray("synonyms")
+        .add("nyc, new york city, new york");
+    List<String> titles =
+        List.of("new bike", "york bike", "new york city", "nyc", "new york bike", "bike nyc");
+    try (LocalIndices indices = createIndices("flat", definition, titles)) {
+      for (String query : QUERIES.subList(4, QUERIES.size())) {
+        assertThat(listIds(runSearch(indices, query.formatted(text))))
+            .as(query)
+            .containsExactlyInAnyOrder("new york bike", "bike nyc");
+      }
+    }
+  }
+
+  @Test
+  void requiresEachWordOfAFlatSearchSynonymInAPhrase() throws IOException {
+    List<String> titles = List.of("cell case", "cell phone", "cell phone case", "hp case");
+    try (LocalIndices indices =
+        createIndices("flat", createDefinition(List.of(), List.of("flat"), "text"), titles)) {
+      assertThat(listIds(runSearch(indices, QUERIES.get(0).formatted("hp case"))))
+          .containsExactlyInAnyOrder("cell phone case", "hp case");
     }
   }
 
