@@ -7,6 +7,6 @@
 **Fix.** A job's time is its start plus its age by monotonic clocks, and each message carries it. A node uses its own clock only within 5 s of that.
 The job's time alone was rejected: it is late by the delays of the messages, so a listing that was renewed a moment ago would be in the future.
 
-**Cost.** A wrong clock can still move `now` by 5 s. A job that gets a new owner follows that node's clock. The time reaches other nodes from format version 5 on.
+**Cost.** A wrong clock can still move `now` by 5 s. [A new owner](new-owner-followed-its-wall-clock.md) needed a second fix. The time reaches other nodes from format version 5 on.
 
 **Test.** `JobScenarioTest.searchesWithTheTimeOfTheJobOnANodeWhoseClockHasJumped`.

@@ -39,13 +39,11 @@ final class JobDriver {
 
   private long baselineNanos;
 
-  JobDriver(JobContext context, Job record, DocumentJob job) {
+  JobDriver(JobContext context, Job record, DocumentJob job, long startNanos) {
     this.context = context;
     this.record = record;
     this.job = job;
-    long ageMillis =
-        Math.max(0, context.scheduler().getWallMillis() - record.header().startMillis());
-    startNanos = context.scheduler().getNanos() - Nanos.ofMillis(ageMillis);
+    this.startNanos = startNanos;
     streams = new StreamScheduler(context, record, job, startNanos);
     swapper = record.header().swap() == null ? null : new AliasSwapper(context, record, streams);
   }

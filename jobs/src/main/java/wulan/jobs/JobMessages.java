@@ -21,6 +21,16 @@ final class JobMessages {
   @TypeId(7361)
   record GetProgress(long stateVersion, long jobId) implements Request<JobProgress> {}
 
+  /** Asks any node for the current time of a job. */
+  @TypeId(7368)
+  @Since(5)
+  record GetTime(long jobId) implements Request<TimeReport> {}
+
+  /** {@code millis} is the node's wall clock unless {@code isJobTime}. */
+  @TypeId(7369)
+  @Since(5)
+  record TimeReport(long millis, boolean isJobTime) implements Message {}
+
   /**
    * Asks the node of a source primary to read and write the next batch of a stream. Safe to repeat.
    *

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -53,9 +54,13 @@ public final class JobService {
   private final Lane lane;
   private final NodeIdentity identity;
   private final BatchWorker worker;
+  private final JobClocks clocks;
   private final JobStarter starter;
   private final OutcomeWaiters waiters = new OutcomeWaiters();
   private final Map<Long, OwnedJob> ownedJobs = new LinkedHashMap<>();
+
+  /** The {@code startCount} of each assignment to this node that waits for the job's time. */
+  private final Map<Long, Integer> pendingStartCounts = new HashMap<>();
 
   /** {@code startCount} tells this assignment from an earlier one to the same process. */
   private record OwnedJob(int startCount, JobDriver driver) {}
@@ -82,12 +87,19 @@ public final class JobService {
             new HashMap<>(),
             _ -> {});
     worker = new BatchWorker(context, maxMatchBytes, runtime.getMemory().responses);
+    clocks = new JobClocks(lane.scheduler(), lane.rpc(), clusterView);
     starter = new JobStarter(context, waiters);
     MessageTypes.registerTypes(JobSummary.class);
     MessageTypes.registerTypes(DocumentJob.class);
     lane.rpc()
         .registerHandler(
-            JobMessages.RunBatch.class, (_, request, reply) -> worker.runBatch(request, reply));
+            JobMessages.RunBatch.class,
+            (_, request, reply) -> {
+              if (request.jobMillis() != 0) {
+                clocks.recordTime(request.jobId(), request.jobMillis());
+              }
+              worker.runBatch(request, reply);
+            });
     lane.rpc()
         .registerHandler(
             JobMessages.GetProgress.class, (_, request, reply) -> reportProgress(request, reply));
@@ -99,6 +111,7 @@ public final class JobService {
           if (previous.jobs().running() != current.jobs().running()) {
             context.definitions().keySet().retainAll(current.jobs().running().keySet());
             worker.dropEndedJobs(current);
+            clocks.handleState(previous, current);
             reconcileDrivers(current);
           }
         });
@@ -214,21 +227,38 @@ public final class JobService {
         owned.driver().stopJob();
       }
     }
+    pendingStartCounts.keySet().retainAll(state.jobs().running().keySet());
     for (Job job : state.jobs().running().values()) {
-      if (identity.equals(job.owner()) && !ownedJobs.containsKey(job.getId())) {
-        OwnedJob owned =
-            new OwnedJob(job.startCount(), new JobDriver(context, job, context.getDefinition(job)));
-        ownedJobs.put(job.getId(), owned);
-        owned
-            .driver()
-            .startJob(
-                outcome ->
-                    finishJob(
-                        owned,
-                        new JobRequest.Finish(
-                            job.getId(), job.startCount(), EncodedMessage.encodeMessage(outcome))));
+      long jobId = job.getId();
+      if (identity.equals(job.owner())
+          && !ownedJobs.containsKey(jobId)
+          && !Objects.equals(pendingStartCounts.put(jobId, job.startCount()), job.startCount())) {
+        clocks.resolveStart(
+            jobId, () -> isCurrentAssignment(job), startNanos -> startDriver(jobId, startNanos));
       }
     }
+  }
+
+  private boolean isCurrentAssignment(Job job) {
+    Job current = context.clusterView().getState().jobs().running().get(job.getId());
+    return current != null && current.startCount() == job.startCount();
+  }
+
+  private void startDriver(long jobId, long startNanos) {
+    pendingStartCounts.remove(jobId);
+    Job job = requireNonNull(context.clusterView().getState().jobs().running().get(jobId));
+    OwnedJob owned =
+        new OwnedJob(
+            job.startCount(), new JobDriver(context, job, context.getDefinition(job), startNanos));
+    ownedJobs.put(jobId, owned);
+    owned
+        .driver()
+        .startJob(
+            outcome ->
+                finishJob(
+                    owned,
+                    new JobRequest.Finish(
+                        jobId, job.startCount(), EncodedMessage.encodeMessage(outcome))));
   }
 
   private void finishJob(OwnedJob owned, JobRequest.Finish request) {

@@ -10,7 +10,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.api.document.DocumentWrite;
 import wulan.api.document.RequestAuthorization;
 import wulan.api.document.SourceFilter;
@@ -215,9 +214,6 @@ class JobScenarioTest extends JobScenarioFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A new owner computes the job's elapsed time from its own wall clock.",
-      withExceptions = AssertionError.class)
   void searchesWithTheTimeOfTheJobUnderANewOwnerWhoseClockHasJumped() {
     long startNanos = simulation.getNanos();
     Job job = startPausedJob(new JobAction.Delete());
@@ -241,6 +237,29 @@ class JobScenarioTest extends JobScenarioFixture {
     long elapsedMillis = Duration.ofNanos(simulation.getNanos() - startNanos).toMillis();
     assertThat(getPrimary().getProcess().searcher().getLastNowMillis() - job.header().startMillis())
         .isBetween(1L, elapsedMillis + 5_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheTimeOfTheJobAcrossRestartsWithWrongClocks(boolean restartsAllNodes) {
+    long startNanos = simulation.getNanos();
+    Job job = startPausedJob(new JobAction.Delete());
+    simulation.runFor(Nanos.ofSeconds(60));
+    // A rolling restart passes the job's time on. After a full restart, most clocks must be right.
+    SimulatedNode owner = getClient().node();
+    for (SimulatedNode node : checked.cluster.listNodes()) {
+      if (node.equals(owner) || !restartsAllNodes) {
+        node.getMachine().shiftWallClock(Duration.ofDays(8).toMillis());
+      }
+      node.getMachine().losePower();
+      simulation.runFor(restartsAllNodes ? 0 : Nanos.ofSeconds(20));
+    }
+    simulation.runFor(Nanos.ofSeconds(30));
+    resumeJob(job);
+
+    long elapsedMillis = Duration.ofNanos(simulation.getNanos() - startNanos).toMillis();
+    assertThat(getPrimary().getProcess().searcher().getLastNowMillis() - job.header().startMillis())
+        .isBetween(55_000L, elapsedMillis + 5_000);
   }
 
   @Test

@@ -405,7 +405,11 @@ public final class IndexAnalyzers {
               TokenFilters.NORMALIZING_TYPES.contains(type) || type.equals("icu_transform"),
               type.equals("synonym_graph") ? new SynonymPrefixes(options, precedingChain) : null,
               filter instanceof SynonymFilterFactory factory && !factory.emitsGraph()
-                  ? new ChainAnalyzer.Stage<>(name, "synonym_graph", FilterGuard.guardFilter(name, "synonym_graph", factory.toGraphFactory()), false)
+                  ? new ChainAnalyzer.Stage<>(
+                      name,
+                      "synonym_graph",
+                      FilterGuard.guardFilter(name, "synonym_graph", factory.toGraphFactory()),
+                      false)
                   : null);
         });
   }

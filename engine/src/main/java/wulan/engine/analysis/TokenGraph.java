@@ -101,14 +101,15 @@ public final class TokenGraph {
   }
 
   /**
-   * Analyzes {@code text} as if each {@code synonym} filter were a {@code synonym_graph}. The former
-   * puts the further words of a synonym at the positions of the text's next words, so that either
-   * satisfies a query. Returns null if the text has no such synonym, and for a phrase if the index
-   * has the positions of a synonym filter too.
+   * Analyzes {@code text} as if each {@code synonym} filter were a {@code synonym_graph}. The
+   * former puts the further words of a synonym at the positions of the text's next words, so that
+   * either satisfies a query. Returns null if the text has no such synonym, and for a phrase if the
+   * index has the positions of a synonym filter too.
    */
   public static @Nullable TokenGraph findSynonymGraph(
       Analyzer analyzer, Analyzer indexAnalyzer, String field, String text, boolean isPhrase) {
-    ChainAnalyzer variant = analyzer instanceof ChainAnalyzer chain ? chain.findGraphVariant() : null;
+    ChainAnalyzer variant =
+        analyzer instanceof ChainAnalyzer chain ? chain.findGraphVariant() : null;
     if (variant == null
         || (isPhrase && indexAnalyzer instanceof ChainAnalyzer chain && chain.hasSynonyms())) {
       return null;

@@ -1,15 +1,11 @@
 package wulan.engine.percolate;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import org.apache.lucene.document.Document;
 import org.apache.lucene.index.DocValues;
-import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.SortedSetDocValues;
@@ -38,13 +34,8 @@ import wulan.engine.index.SegmentIndex;
 import wulan.engine.index.SegmentReader;
 import wulan.engine.percolate.PercolatedDocuments.Matches;
 import wulan.engine.query.QueryCompiler;
-import wulan.engine.search.HeapDocuments;
 import wulan.engine.store.MetaFields;
-import wulan.engineapi.store.Operation;
-import wulan.runtime.ExactJson;
 import wulan.runtime.WulanException;
-import wulan.runtime.memory.TaskMemory;
-import wulan.runtime.regex.StepBudget;
 import wulan.state.mapping.TypeVariant;
 
 /**
@@ -133,8 +124,7 @@ public final class PercolateQuery extends IdentityQuery {
     FixedBitSet candidates = candidatesBySegment.get(segment);
     if (candidates == null) {
       candidates =
-          new CandidateSelector(fields, leaf)
-              .selectCandidates(features, documents.getSignatures());
+          new CandidateSelector(fields, leaf).selectCandidates(features, documents.getSignatures());
       candidatesBySegment.put(segment, candidates);
     }
     return candidates;

@@ -35,7 +35,8 @@ public final class PercolationFetcher {
     for (PercolateQuery query : queries) {
       SavedQuery saved = query.findSavedQuery(leaf, doc);
       PercolatedDocuments percolated = query.getDocuments();
-      List<Integer> slots = saved == null ? List.of() : percolated.findMatches(saved, false).slots();
+      List<Integer> slots =
+          saved == null ? List.of() : percolated.findMatches(saved, false).slots();
       if (saved == null || slots.isEmpty()) {
         continue;
       }

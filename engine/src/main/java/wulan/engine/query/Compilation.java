@@ -387,7 +387,11 @@ final class Compilation {
       return MATCH_NONE;
     }
     Query query =
-        new FieldMatch(this, field, options, Boolean.TRUE.equals(options.lenient()) || compiler.isUnvalidated(field))
+        new FieldMatch(
+                this,
+                field,
+                options,
+                Boolean.TRUE.equals(options.lenient()) || compiler.isUnvalidated(field))
             .findQuery(match.type(), match.text(), options.slop());
     if (query == null) {
       return options.matchesAllWithoutTerms() ? MATCH_ALL : MATCH_NONE;

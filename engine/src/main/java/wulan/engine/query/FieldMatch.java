@@ -194,19 +194,25 @@ class FieldMatch {
 
   private TokenGraph analyzeText(Analyzer analyzer, String text, boolean isPhrase) {
     Analyzer indexAnalyzer = field.getIndexAnalyzer().analyzer();
-    return requireNonNull(runAnalysis(
-        () -> isPhrase
-          ? TokenGraph.analyzePhrase(analyzer, indexAnalyzer, field.getPath(), text)
-          : TokenGraph.analyzeText(analyzer, indexAnalyzer, field.getPath(), text)));
+    return requireNonNull(
+        runAnalysis(
+            () ->
+                isPhrase
+                    ? TokenGraph.analyzePhrase(analyzer, indexAnalyzer, field.getPath(), text)
+                    : TokenGraph.analyzeText(analyzer, indexAnalyzer, field.getPath(), text)));
   }
 
-  /** Returns null unless the query requires several terms; see {@link TokenGraph#findSynonymGraph}. */
+  /**
+   * Returns null unless the query requires several terms; see {@link TokenGraph#findSynonymGraph}.
+   */
   private @Nullable TokenGraph findSynonymGraph(Analyzer analyzer, String text, boolean isPhrase) {
     if (!isPhrase && !options.requiresAllTerms() && options.minimumShouldMatch() == null) {
       return null;
     }
     return runAnalysis(
-        () -> TokenGraph.findSynonymGraph(analyzer, field.getIndexAnalyzer().analyzer(), field.getPath(), text, isPhrase));
+        () ->
+            TokenGraph.findSynonymGraph(
+                analyzer, field.getIndexAnalyzer().analyzer(), field.getPath(), text, isPhrase));
   }
 
   /** A text that exceeds a limit of analysis is an error even if the query is lenient. */

@@ -100,7 +100,8 @@ final class MultiFieldMatch {
       MatchOptions options,
       @Nullable String minimumShouldMatch) {
     return compilation.compileOnFields(
-        fields, validFields -> findDisjunction(validFields, type, text, options, minimumShouldMatch));
+        fields,
+        validFields -> findDisjunction(validFields, type, text, options, minimumShouldMatch));
   }
 
   private @Nullable Query findDisjunction(

@@ -55,7 +55,7 @@ final class DataLossOverride {
               + " has just gained or lost a primary; check whether it still needs this command");
     }
     ShardRouting updated;
-    if (primary == null || routing.findRetainedFiles(node.getId()) != null) {
+    if (primary == null || routing.hasReportedFiles(node.identity())) {
       LOG.warn("shard {}: an operator accepted data loss and promoted node {}", shard, node.name());
       updated = promoteFiles(state, routing, node, Ids.generateId(random));
     } else if (holdsActiveCopy

@@ -22,6 +22,7 @@ import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
+import wulan.runtime.codec.Feature;
 import wulan.state.ClusterState;
 import wulan.state.MasterRequest;
 import wulan.state.StateBuilder;
@@ -282,14 +283,19 @@ public final class ShardSupervisor implements MasterComponent {
     return updated;
   }
 
-  /** Drops the entries of retained files whose process has been replaced or has an active copy. */
+  /**
+   * Drops the entries of retained files whose node is gone or has an active copy. A permission to
+   * discard them ends with its process, as does the entry of a node that would not renew it.
+   */
   private static ShardRouting dropObsoleteRetentions(ClusterState state, ShardRouting routing) {
     ShardRouting updated = routing;
     for (RetainedFiles files : routing.retainedFiles()) {
       ShardCopy copy = routing.findCopy(files.nodeId());
       NodeInfo node = state.getNode(files.nodeId());
       if (node == null
-          || node.identity().bootId() != files.bootId()
+          || (node.identity().bootId() != files.bootId()
+              && !(files.awaitsOperator()
+                  && Feature.DURABLE_RETENTIONS.isEnabled(node.maxFormatVersion())))
           || (copy != null && copy.isActive(state))) {
         updated = updated.withRetainedFiles(files.nodeId(), null);
       }
@@ -473,7 +479,7 @@ public final class ShardSupervisor implements MasterComponent {
     ShardCopy copy = routing.findCopy(nodeId);
     if (routing.findActivePrimary(state) == null
         || (copy != null && copy.isActive(state))
-        || routing.findRetainedFiles(nodeId) != null
+        || routing.hasReportedFiles(sender)
         || routing.mayDiscardFiles(nodeId, report.lastTerm())) {
       return routing;
     }

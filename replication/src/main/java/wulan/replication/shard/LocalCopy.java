@@ -522,7 +522,7 @@ public final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy
   private @Nullable Status findReportStatus() {
     ShardCopy copy = assignment;
     if (retention.isRetained(routing)) {
-      return routing.findRetainedFiles(context.identity.id()) == null ? Status.RETAINED : null;
+      return routing.hasReportedFiles(context.identity) ? null : Status.RETAINED;
     } else if (copy != null && failures.isFailingAs(copy)) {
       return failures.isUnopenable() || lifecycle.getMismatchedCommit() != null
           ? Status.CORRUPT

@@ -30,6 +30,12 @@ public enum Feature {
   /** The marker of an excluded document names its index, and refuses older copies from others. */
   MARKER_SOURCES(5),
 
+  /** The new owner of a job can ask the other nodes for the job's time. */
+  JOB_CLOCKS(5),
+
+  /** A node repeats the report of its retained files after a restart, so their entry is kept. */
+  DURABLE_RETENTIONS(5),
+
   /** A cursor names its indices, its time and the documents that tie with its position. */
   CURSOR_ORIGINS(5),
 

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -281,7 +280,8 @@ class PercolatorTest {
         200,
         "POST",
         "/" + index + "/_search",
-        "{'query':{'percolate':{'field':'query','documents':[%s]}}%s}".formatted(listings, options));
+        "{'query':{'percolate':{'field':'query','documents':[%s]}}%s}"
+            .formatted(listings, options));
   }
 
   @Test

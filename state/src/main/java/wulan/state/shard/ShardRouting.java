@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.NodeId;
+import wulan.runtime.NodeIdentity;
 import wulan.runtime.codec.Since;
 import wulan.state.ClusterState;
 import wulan.state.lease.RemovalFence;
@@ -129,6 +130,12 @@ public record ShardRouting(
       }
     }
     return null;
+  }
+
+  /** Returns whether {@code process} itself has reported files that await an operator. */
+  public boolean hasReportedFiles(NodeIdentity process) {
+    RetainedFiles files = findRetainedFiles(process.id());
+    return files != null && files.bootId() == process.bootId();
   }
 
   /** Returns whether an operator has given up the files on {@code nodeId} that end in that term. */

@@ -4,21 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import wulan.replication.recovery.RecoveryMessages;
+import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
+import wulan.runtime.network.Rpc;
 import wulan.simulator.cluster.NodeProcess;
 import wulan.state.node.ForgetNodeRequest;
 import wulan.state.shard.AcceptDataLossRequest;
 
-class RetainedFilesKnownIssuesTest {
+class RetainedFilesRestartTest {
   private final LeaseFixture fixture = new LeaseFixture(1, 5);
 
   @Test
-  @ExpectedToFail(
-      value = "A join drops the node's entry of retained files until its first report.",
-      withExceptions = AssertionError.class)
   void nodeThatCrashesBeforeItsFirstReportIsForgottenOnlyOnConfirmation() {
     NodeId nodeId = retainFilesOfFormerPrimary();
     fixture.stopNode(fixture.primary);
@@ -34,6 +33,53 @@ class RetainedFilesKnownIssuesTest {
     fixture.checked.waitUntilAnswered();
 
     assertThat(fixture.getState().getNode(nodeId)).as("the node with retained files").isNotNull();
+  }
+
+  @Test
+  void filesArePromotedOnlyAfterTheNewProcessHasReportedThem() {
+    NodeId nodeId = retainFilesOfFormerPrimary();
+    long term = fixture.getRouting().primaryTerm();
+    fixture.stopNode(fixture.primary);
+    fixture.simulation.runFor(Nanos.ofSeconds(5));
+    Cancellable filter =
+        fixture.addFilter(
+            (_, _, message) ->
+                !(message instanceof Rpc.Call call
+                    && call.request() instanceof RecoveryMessages.FetchHistory));
+    fixture.startNode(fixture.primary);
+    fixture.simulation.runFor(Nanos.ofSeconds(10));
+
+    acceptDataLoss(nodeId);
+    assertThat(fixture.getRouting().findRetainedFiles(nodeId)).isNotNull();
+    assertThat(fixture.getRouting().primaryTerm()).isEqualTo(term);
+
+    filter.cancelTask();
+    fixture.simulation.runFor(Nanos.ofSeconds(15));
+    acceptDataLoss(nodeId);
+    assertThat(fixture.getRouting().findActivePrimary(fixture.getState()).nodeId())
+        .isEqualTo(nodeId);
+  }
+
+  @Test
+  void operatorDiscardsTheFilesOfARestartedNode() {
+    NodeId nodeId = retainFilesOfFormerPrimary();
+    fixture.stopNode(fixture.primary);
+    fixture.startNode(fixture.primary);
+    fixture.simulation.runFor(Nanos.ofSeconds(15));
+
+    acceptDataLoss(fixture.replica.getProcess().getIdentity().id());
+    fixture.simulation.runFor(Nanos.ofSeconds(15));
+
+    assertThat(fixture.getRouting().findRetainedFiles(nodeId)).isNull();
+  }
+
+  private void acceptDataLoss(NodeId nodeId) {
+    fixture.checked.admin.submitRequest(
+        fixture.replica.getProcess(),
+        AcceptDataLossRequest.createRequest(
+            fixture.getState(), new ShardId(fixture.index.uuid(), 0), nodeId),
+        _ -> {});
+    fixture.checked.waitUntilAnswered();
   }
 
   /** Promotes the stale replica, and returns the node that has the only copy of a write. */
