@@ -1,5 +1,7 @@
 package wulan.replication;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import wulan.replication.testing.FlatDocumentProcessor;
@@ -121,7 +123,17 @@ public final class DataNode {
   }
 
   boolean isReadable() {
-    return link.hasLease() && service.getReadableCopies().isReadable(ShardFixture.SHARD);
+    ReadableCopies copies = service.getReadableCopies();
+    ReadableCopies.Store[] stores = copies.findSearchedStores(ShardFixture.SHARD.index());
+    ReadableCopies.Store store = stores.length == 0 ? null : stores[ShardFixture.SHARD.number()];
+    boolean isReadableAtOnce =
+        store != null && store.isReadableAt(runtime.getLane(Lane.Kind.DATA).scheduler().getNanos());
+    boolean isReadable = link.hasLease() && copies.isReadable(ShardFixture.SHARD);
+    if (isReadableAtOnce && link.hasLease()) {
+      assertThat(isReadable).as("the shortcut agrees with the data loop").isTrue();
+      assertThat(store).isSameAs(copies.findOpenStore(ShardFixture.SHARD));
+    }
+    return isReadable;
   }
 
   /** Returns the source that a search of this copy would see, or null. */

@@ -8,8 +8,10 @@ import static wulan.coordinator.search.SimulatedSearchCluster.createFacetRequest
 import static wulan.coordinator.search.SimulatedSearchCluster.createPageRequest;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -101,6 +103,47 @@ class SearchConsistencyTest {
     assertThat(node.readWaitCount).isPositive();
     assertThat(node.searchCount).isZero();
     assertThat(node.readerReferenceCount).isZero();
+  }
+
+  @Test
+  void acquiresNoReaderUntilEveryShardIsReadable() {
+    Node node = cluster.nodes.getFirst();
+    node.alignedStore = new Object();
+    IntStream.range(1, SimulatedSearchCluster.SHARD_COUNT).forEach(node.unreadableShards::add);
+    node.runtime
+        .getLane(Lane.Kind.DATA)
+        .scheduler()
+        .scheduleTask(Nanos.ofMillis(1), node.unreadableShards::clear);
+    List<Integer> unreadableCounts = new ArrayList<>();
+    node.acquisitionListener = () -> unreadableCounts.add(node.unreadableShards.size());
+
+    assertThat(node.searchShards(createPageRequest(5)).failures()).isEmpty();
+
+    assertThat(node.readWaitCount).isPositive();
+    assertThat(unreadableCounts).containsOnly(0);
+  }
+
+  @Test
+  void discardsTheReaderOfAStoreThatIsReopenedWhileAnotherShardIsAwaited() {
+    Node node = cluster.nodes.getFirst();
+    node.alignedStore = new Object();
+    IntStream.range(1, SimulatedSearchCluster.SHARD_COUNT).forEach(node.unreadableShards::add);
+    node.runtime
+        .getLane(Lane.Kind.DATA)
+        .scheduler()
+        .scheduleTask(
+            Nanos.ofMillis(1),
+            () -> {
+              node.alignedStore = new Object();
+              node.unreadableShards.clear();
+              node.unreadableShards.add(0);
+            });
+    Set<Integer> searchedOrdinals = new HashSet<>();
+    node.shardsListener = shards -> shards.forEach(shard -> searchedOrdinals.add(shard.ordinal()));
+
+    assertThat(node.searchShards(createPageRequest(5)).failures()).isEmpty();
+
+    assertThat(searchedOrdinals).isNotEmpty().doesNotContain(0);
   }
 
   @Test

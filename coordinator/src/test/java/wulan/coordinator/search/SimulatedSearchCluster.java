@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -14,6 +15,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
@@ -148,6 +150,7 @@ final class SimulatedSearchCluster {
 
     Runnable acquisitionListener = () -> {};
     Runnable searchListener = () -> {};
+    Consumer<List<Shard>> shardsListener = _ -> {};
 
     /** If set, it identifies the store of every shard, and their readers are acquired together. */
     @Nullable Object alignedStore;
@@ -205,10 +208,33 @@ final class SimulatedSearchCluster {
     }
 
     @Override
-    public @Nullable List<ShardReader> tryAcquireAligned(IndexUuid index, int[] shardNumbers) {
-      return alignedStore == null
-          ? null
-          : IntStream.of(shardNumbers).mapToObj(n -> acquireReader(new ShardId(index, n))).toList();
+    public @Nullable GroupReader tryAcquireAligned(IndexUuid index, int[] shardNumbers) {
+      if (alignedStore == null) {
+        return null;
+      }
+      List<ShardReader> readers =
+          IntStream.of(shardNumbers).mapToObj(n -> acquireReader(new ShardId(index, n))).toList();
+      return new GroupReader() {
+        @Override
+        public ShardReader getMemberReader(int shardNumber) {
+          return readers.get(Arrays.binarySearch(shardNumbers, shardNumber));
+        }
+
+        @Override
+        public long getDocumentCount() {
+          return 0;
+        }
+
+        @Override
+        public void retainReference() {
+          readers.forEach(ShardReader::retainReference);
+        }
+
+        @Override
+        public void releaseReference() {
+          readers.forEach(ShardReader::releaseReference);
+        }
+      };
     }
 
     @Override
@@ -218,6 +244,7 @@ final class SimulatedSearchCluster {
       searchedRequests.add(job);
       deadlineChecks.add(checkDeadline);
       searchListener.run();
+      shardsListener.accept(shards);
       machine.prolongCurrentTask(searchNanos);
       countLimits.add(job.body().totalHitsLimit());
       shards.forEach(shard -> mappingVersions.add(shard.index().mapping().version()));
@@ -291,13 +318,29 @@ final class SimulatedSearchCluster {
       return !unreadableShards.contains(shardId.number());
     }
 
-    /** Leaves the odd shards to the data loop. */
+    /** Leaves the odd shards to the data loop, unless {@link #alignedStore} is set. */
     @Override
-    public @Nullable Object findReadableStore(ShardId shardId) {
-      if (alignedStore != null) {
-        return isReadable(shardId) ? alignedStore : null;
-      }
-      return shardId.number() % 2 == 0 && isReadable(shardId) ? this : null;
+    public @Nullable Store[] findSearchedStores(IndexUuid index) {
+      return IntStream.range(0, SHARD_COUNT)
+          .mapToObj(
+              n -> alignedStore != null || n % 2 == 0 ? findOpenStore(new ShardId(index, n)) : null)
+          .toArray(Store[]::new);
+    }
+
+    @Override
+    public Store findOpenStore(ShardId shardId) {
+      Object opening = alignedStore;
+      return new Store() {
+        @Override
+        public boolean isReadableAt(long nowNanos) {
+          return isReadable(shardId);
+        }
+
+        @Override
+        public boolean isOpen() {
+          return alignedStore == opening;
+        }
+      };
     }
 
     @Override

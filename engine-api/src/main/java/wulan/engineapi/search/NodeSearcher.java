@@ -35,6 +35,12 @@ public interface NodeSearcher {
     void releaseReference();
   }
 
+  /** The readers of several shards of one index, with one reference for all of them. */
+  interface GroupReader extends ShardReader {
+    /** Returns a reader that has no reference of its own until it is retained. */
+    ShardReader getMemberReader(int shardNumber);
+  }
+
   /** See {@link #prepareSearch}. Thread-safe. */
   @FunctionalInterface
   interface PreparedSearch {
@@ -92,10 +98,10 @@ public interface NodeSearcher {
 
   /**
    * A shortcut for {@link #acquireReader} of each of {@code shardNumbers} and {@link
-   * #alignReaders}. Returns their readers in that order, or null if the caller has to use those
-   * methods. Never blocks.
+   * #alignReaders}. Returns null if the caller has to use those methods. Never blocks.
    */
-  default @Nullable List<ShardReader> tryAcquireAligned(IndexUuid index, int[] shardNumbers) {
+  default @Nullable GroupReader tryAcquireAligned(IndexUuid index, int[] shardNumbers) {
+
     return null;
   }
 

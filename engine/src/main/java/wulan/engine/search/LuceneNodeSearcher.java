@@ -30,6 +30,7 @@ import wulan.engine.store.file.BlockCacheExceededException;
 import wulan.engine.store.file.SectionReader;
 import wulan.engine.store.shared.ShardFeed;
 import wulan.engine.store.shared.SharedIndex;
+import wulan.engineapi.search.AlignedShards;
 import wulan.engineapi.search.NodeSearcher;
 import wulan.engineapi.search.PartialResult;
 import wulan.engineapi.search.ScoreStatistics;
@@ -182,6 +183,9 @@ public final class LuceneNodeSearcher implements NodeSearcher {
 
   /** Returns the one of {@code shards}, which ascend by ordinal, that {@code hit} is from. */
   static Shard findShard(List<Shard> shards, Hit hit) {
+    if (shards instanceof AlignedShards aligned) {
+      return aligned.getByOrdinal(hit.shardOrdinal());
+    }
     int low = 0;
     int high = shards.size() - 1;
     while (low < high) {
@@ -202,9 +206,9 @@ public final class LuceneNodeSearcher implements NodeSearcher {
   }
 
   @Override
-  public @Nullable List<ShardReader> tryAcquireAligned(IndexUuid index, int[] shardNumbers) {
+  public @Nullable GroupReader tryAcquireAligned(IndexUuid index, int[] shardNumbers) {
     SharedIndex shared = shardNumbers.length < 2 ? null : snapshots.findSharedIndex(index);
-    return shared == null ? null : SharedSearch.tryAcquireMembers(shared, shardNumbers);
+    return shared == null ? null : SharedReader.tryAcquire(shared, shardNumbers);
   }
 
   @Override
@@ -552,6 +556,9 @@ public final class LuceneNodeSearcher implements NodeSearcher {
   }
 
   private static List<List<Shard>> groupByIndex(List<Shard> shards) {
+    if (shards instanceof AlignedShards) {
+      return List.of(shards);
+    }
     List<List<Shard>> groups = new ArrayList<>(1);
     int start = 0;
     for (int end = 1; end <= shards.size(); end++) {

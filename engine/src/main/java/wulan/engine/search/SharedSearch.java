@@ -14,8 +14,8 @@ import wulan.engine.store.MetaFields;
 import wulan.engine.store.ShardSnapshot;
 import wulan.engine.store.shared.SharedIndex;
 import wulan.engine.store.shared.SharedSnapshot;
+import wulan.engineapi.search.AlignedShards;
 import wulan.engineapi.search.NodeSearcher.Shard;
-import wulan.engineapi.search.NodeSearcher.ShardReader;
 import wulan.engineapi.search.PartialResult;
 import wulan.engineapi.search.ShardSearchRequest;
 
@@ -73,33 +73,13 @@ record SharedSearch(SharedSnapshot snapshot, List<Shard> members, List<Shard> ot
     }
   }
 
-  /**
-   * Returns readers of {@code shardNumbers} without a visit to their stores, or null unless each is
-   * a {@linkplain SharedSnapshot#findAccessedMember recently accessed member}. They are the latest
-   * readers, because a store updates the shared index before it publishes a snapshot, and leaves
-   * the index before it is closed.
-   */
-  static @Nullable List<ShardReader> tryAcquireMembers(SharedIndex index, int[] shardNumbers) {
-    long nowNanos = System.nanoTime();
-    try (SharedSnapshot shared = index.acquireSnapshot()) {
-      if (shared == null) {
-        return null;
-      }
-      List<ShardReader> readers = new ArrayList<>(shardNumbers.length);
-      for (int number : shardNumbers) {
-        ShardSnapshot member = shared.findAccessedMember(number, nowNanos);
-        if (member == null) {
-          return null;
-        }
-        readers.add(new SnapshotReader(member, shared, true));
-      }
-      readers.forEach(ShardReader::retainReference);
-      return readers;
-    }
-  }
-
   /** Returns null unless a shared index is worth searching for some of {@code shards}. */
   static @Nullable SharedSearch selectMembers(List<Shard> shards) {
+    if (shards instanceof AlignedShards aligned
+        && aligned.getReader() instanceof SharedReader reader) {
+      SharedSnapshot selected = reader.snapshot().selectSlots(reader.slots());
+      return selected == null ? null : new SharedSearch(selected, shards, List.of());
+    }
     SharedSnapshot shared = null;
     BitSet slots = new BitSet();
     List<Shard> members = new ArrayList<>(shards.size());

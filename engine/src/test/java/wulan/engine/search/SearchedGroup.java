@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import wulan.api.aggregation.AggregationReducer;
 import wulan.api.aggregation.KeyFormatter;
@@ -20,6 +21,7 @@ import wulan.engine.document.IndexSchemas;
 import wulan.engine.index.Prefetcher;
 import wulan.engine.store.LuceneStoreProvider;
 import wulan.engine.store.TestIndices;
+import wulan.engineapi.search.AlignedShards;
 import wulan.engineapi.search.NodeSearcher;
 import wulan.engineapi.search.NodeSearcher.Shard;
 import wulan.engineapi.search.PartialResult;
@@ -43,6 +45,7 @@ final class SearchedGroup {
 
   private final LuceneStoreProvider provider;
   private final LuceneNodeSearcher searcher;
+  private final AtomicInteger acquisitionCount = new AtomicInteger();
   private final Settings settings;
   private final ShardStore[] stores;
   private final long[] nextSeqNos;
@@ -151,7 +154,7 @@ final class SearchedGroup {
     }
   }
 
-  /** Acquires the ascending shards {@code numbers} as a node does for a search. */
+  /** Acquires the ascending shards {@code numbers} in either of the ways that a node does. */
   List<Shard> acquireShards(List<Integer> numbers) {
     List<Shard> shards = new ArrayList<>();
     for (int number : numbers) {
@@ -159,11 +162,20 @@ final class SearchedGroup {
       shards.add(new Shard(FIRST_ORDINAL + number, id, index, null, searcher.acquireReader(id)));
     }
     searcher.alignReaders(shards);
-    return shards;
+    int[] shardNumbers = numbers.stream().mapToInt(Integer::intValue).toArray();
+    NodeSearcher.GroupReader reader =
+        acquisitionCount.getAndIncrement() % 3 == 0
+            ? null
+            : searcher.tryAcquireAligned(index.uuid(), shardNumbers);
+    if (reader == null) {
+      return shards;
+    }
+    releaseShards(shards);
+    return new AlignedShards(reader, index, null, FIRST_ORDINAL, shardNumbers);
   }
 
   static void releaseShards(List<Shard> shards) {
-    shards.forEach(shard -> shard.reader().releaseReference());
+    AlignedShards.listReferences(shards).forEach(NodeSearcher.ShardReader::releaseReference);
   }
 
   static ShardSearchRequest parseJob(String json) {

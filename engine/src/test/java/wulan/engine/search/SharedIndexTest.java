@@ -32,8 +32,8 @@ import wulan.engine.store.ShardSnapshot;
 import wulan.engine.store.TestIndices;
 import wulan.engine.store.file.StoreDirectory;
 import wulan.engine.store.shared.SharedLimits;
+import wulan.engineapi.search.NodeSearcher;
 import wulan.engineapi.search.NodeSearcher.Shard;
-import wulan.engineapi.search.NodeSearcher.ShardReader;
 import wulan.engineapi.search.ShardSearchRequest;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
@@ -164,13 +164,13 @@ class SharedIndexTest {
       SearchedGroup.releaseShards(group.acquireShards(group.listShardNumbers()));
       int number = random.nextInt(SHARD_COUNT);
       editShard(number, 2);
-      List<ShardReader> readers = group.getSearcher().tryAcquireAligned(index, numbers);
-      if (readers != null) {
+      NodeSearcher.GroupReader reader = group.getSearcher().tryAcquireAligned(index, numbers);
+      if (reader != null) {
         try (ShardSnapshot own = provider.acquireSnapshot(new ShardId(index, number))) {
-          assertThat(((SnapshotReader) readers.get(number)).snapshot().getVisibleSeqNo())
+          assertThat(((SnapshotReader) reader.getMemberReader(number)).snapshot().getVisibleSeqNo())
               .isEqualTo(own.getVisibleSeqNo());
         }
-        readers.forEach(ShardReader::releaseReference);
+        reader.releaseReference();
         comparedCount++;
       }
     }

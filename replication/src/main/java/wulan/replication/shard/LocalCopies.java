@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import wulan.replication.ReadableCopies;
 import wulan.replication.ReplicationContext;
@@ -15,6 +14,7 @@ import wulan.replication.store.StoreApplier;
 import wulan.replication.store.StoreDriver;
 import wulan.replication.store.WalTrimmer;
 import wulan.runtime.Callback;
+import wulan.runtime.IndexUuid;
 import wulan.runtime.Nanos;
 import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
@@ -37,11 +37,14 @@ public final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
   /** The same copies, for the lookup of each message. */
   private final Map<ShardId, LocalCopy> copiesByHash = new HashMap<>();
 
-  /** The stores of the copies that a search has found in sync in the current state. */
-  private final Map<ShardId, StoreApplier> searchedAppliers = new ConcurrentHashMap<>();
+  private final SearchedStores searchedStores = new SearchedStores();
 
   private final WalTrimmer walTrimmer;
   private final CapacityReporter capacityReporter;
+
+  /** The state that every copy has applied; empty while they apply another one. */
+  private ClusterState appliedState = ClusterState.EMPTY;
+
   private boolean joined;
   private long tickCount;
   private boolean reportScheduled;
@@ -67,7 +70,8 @@ public final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
 
   /** Takes time in proportion to the changes and the local copies, except after a snapshot. */
   public void applyState(ClusterState state, @Nullable List<StateChange> changes) {
-    searchedAppliers.clear();
+    appliedState = ClusterState.EMPTY;
+    searchedStores.applyState(state);
     NodeInfo localNode = state.getNode(context.identity.id());
     boolean wasJoined = joined;
     // An earlier state can lack indices and assignments that this disk holds.
@@ -98,6 +102,7 @@ public final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
     context.pacer.applySettings(state);
     context.diskMonitor.updateFloodStage();
     listCopies().forEach(LocalCopy::reconcileState);
+    appliedState = state;
   }
 
   public void handleTick() {
@@ -131,7 +136,7 @@ public final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
   public void removeCopy(ShardId shardId) {
     copies.remove(shardId);
     copiesByHash.remove(shardId);
-    searchedAppliers.remove(shardId);
+    searchedStores.removeStore(shardId);
     context.nodeLog.removeLog(shardId);
   }
 
@@ -142,16 +147,22 @@ public final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
       return false;
     }
     StoreApplier applier = copy.findApplier();
-    if (applier != null && copy.isInSync()) {
-      searchedAppliers.put(shardId, applier);
+    IndexState index = appliedState.getIndex(shardId.index());
+    if (applier != null && index != null && copy.isInSync()) {
+      searchedStores.putStore(index, shardId.number(), applier);
     }
     return copy.searchGate.isReadable();
   }
 
   @Override
-  public @Nullable Object findReadableStore(ShardId shardId) {
-    StoreApplier applier = searchedAppliers.get(shardId);
-    return applier != null && applier.isReadableAtOnce() ? applier : null;
+  public @Nullable Store[] findSearchedStores(IndexUuid index) {
+    return searchedStores.findStores(index);
+  }
+
+  @Override
+  public @Nullable Store findOpenStore(ShardId shardId) {
+    LocalCopy copy = copiesByHash.get(shardId);
+    return copy == null ? null : copy.findApplier();
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.engineapi.store.Operation;
 import wulan.engineapi.store.ShardStore;
+import wulan.replication.ReadableCopies;
 import wulan.replication.ReplicationContext;
 import wulan.replication.log.LogEntry;
 import wulan.replication.log.ShardLog;
@@ -26,7 +27,7 @@ import wulan.state.index.IndexSettings;
  * #getVisibleSeqNo visible sequence number} of every in-sync copy has passed it, and a search waits
  * until its own copy has refreshed the number that was visible when the search arrived.
  */
-public final class StoreApplier {
+public final class StoreApplier implements ReadableCopies.Store {
   /** How long a copy counts as searched after a search. */
   private static final long SEARCH_IDLE_NANOS = Nanos.ofSeconds(30);
 
@@ -88,7 +89,7 @@ public final class StoreApplier {
   private boolean applying;
   private boolean applyTimerSet;
   private @Nullable Cancellable refreshTimer;
-  private boolean closed;
+  private volatile boolean closed;
 
   /** Until when a search needs no {@link #registerSearch}; the minimum while it has to wait. */
   private volatile long readableUntilNanos = Long.MIN_VALUE;
@@ -172,8 +173,14 @@ public final class StoreApplier {
    * Returns whether the store has refreshed what {@link #registerSearch} would return, and counts
    * as searched for some time yet. Callable from any thread.
    */
-  public boolean isReadableAtOnce() {
-    return context.scheduler.getNanos() < readableUntilNanos;
+  @Override
+  public boolean isReadableAt(long nowNanos) {
+    return nowNanos < readableUntilNanos;
+  }
+
+  @Override
+  public boolean isOpen() {
+    return !closed;
   }
 
   private long getRequiredSeqNo() {

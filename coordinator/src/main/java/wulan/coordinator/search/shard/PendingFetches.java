@@ -6,7 +6,9 @@ import java.util.List;
 import wulan.api.search.Hit;
 import wulan.api.search.Hits;
 import wulan.coordinator.search.SearchFailures;
+import wulan.engineapi.search.AlignedShards;
 import wulan.engineapi.search.NodeSearcher.Shard;
+import wulan.engineapi.search.NodeSearcher.ShardReader;
 import wulan.engineapi.search.ShardSearchRequest;
 import wulan.runtime.Nanos;
 import wulan.runtime.memory.MemoryBudget;
@@ -99,7 +101,7 @@ final class PendingFetches {
       entries.remove(fetchId);
       return entry;
     }
-    entry.shards().forEach(shard -> shard.reader().retainReference());
+    AlignedShards.listReferences(entry.shards()).forEach(ShardReader::retainReference);
     return new Entry(
         entry.request(),
         entry.shards(),

@@ -5,14 +5,18 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 import wulan.coordinator.search.SearchFailures;
 import wulan.coordinator.search.protocol.SearchMessages;
 import wulan.coordinator.search.protocol.SearchMessages.IndexShards;
 import wulan.coordinator.search.protocol.SearchMessages.ShardsRequest;
+import wulan.engineapi.search.AlignedShards;
 import wulan.engineapi.search.NodeSearcher;
 import wulan.engineapi.search.NodeSearcher.Shard;
 import wulan.replication.ReadableCopies;
+import wulan.replication.ReadableCopies.Store;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.ShardId;
@@ -27,7 +31,7 @@ import wulan.state.index.IndexState;
  * Acquires the latest readers of one request's shards, once they are {@linkplain ReadableCopies
  * readable}. A node without the state lease may have missed the removal of its copies, so it does
  * not search them without an {@link SearchMessages.InSyncProof}. Only the shards that may have to
- * wait involve the data loop.
+ * wait involve the data loop, and no reader is acquired before every wait has ended.
  */
 final class ShardAcquisition {
   /**
@@ -48,7 +52,8 @@ final class ShardAcquisition {
       NodeSearcher searcher,
       AtomicInteger waitCount) {}
 
-  private record Target(IndexShards index, ShardId id) {
+  /** {@code position} is the index of the shard in {@link #stores}. */
+  private record Target(IndexShards index, ShardId id, int position) {
     int getOrdinal() {
       return index.firstOrdinal() + id.number();
     }
@@ -58,7 +63,9 @@ final class ShardAcquisition {
   private final ShardsRequest request;
   private final Map<Integer, Failure> failures;
   private final ObjLongConsumer<List<Shard>> listener;
-  private final List<Shard> shards;
+
+  /** The store of each of the request's shards that has been found readable, in their order. */
+  private final @Nullable Store[] stores;
 
   /** The shards that need the data loop. */
   private final List<Target> deferredTargets = new ArrayList<>(0);
@@ -79,91 +86,139 @@ final class ShardAcquisition {
     this.request = request;
     this.failures = failures;
     this.listener = listener;
-    this.shards = new ArrayList<>(request.indices().getFirst().shardNumbers().length);
+    int shardCount = 0;
+    for (IndexShards index : request.indices()) {
+      shardCount += index.shardNumbers().length;
+    }
+    this.stores = new Store[shardCount];
   }
 
   void acquireShards() {
     boolean leased = services.clusterView().hasLease();
-    if (leased
-        && request.indices().size() == 1
-        && tryAcquireAligned(request.indices().getFirst())) {
-      return;
-    }
+    long nowNanos = services.dataLoop().getNanos();
+    int position = 0;
     for (IndexShards index : request.indices()) {
-      IndexState indexState =
-          leased ? services.clusterView().getState().getIndex(index.index()) : null;
+      @Nullable Store[] searchedStores = services.copies().findSearchedStores(index.index());
       for (int number : index.shardNumbers()) {
-        ShardId id = new ShardId(index.index(), number);
-        if (indexState == null || !tryAcquireAtOnce(index, id, indexState)) {
-          deferredTargets.add(new Target(index, id));
+        Store store = leased && number < searchedStores.length ? searchedStores[number] : null;
+        if (store != null && store.isReadableAt(nowNanos)) {
+          stores[position] = store;
+        } else {
+          deferredTargets.add(new Target(index, new ShardId(index.index(), number), position));
         }
+        position++;
       }
     }
     if (deferredTargets.isEmpty()) {
-      completeStep();
-    } else if (!tryAddWait()) {
-      failDeferredTargets(WAIT_REJECTION);
-    } else {
+      if (tryAcquireAligned()) {
+        return;
+      }
+      List<Shard> shards = acquireEachShard(deferredTargets::add);
+      if (deferredTargets.isEmpty()) {
+        completeAcquisition(shards);
+        return;
+      }
+      ShardSearchService.releaseReaders(shards);
+    }
+    if (tryAddWait()) {
       services.dataLoop().executeTask(this::awaitLease);
+    } else {
+      failDeferredTargets(WAIT_REJECTION);
     }
   }
 
   /**
-   * Acquires all shards of {@code index} with one call of the searcher and passes them to the
-   * listener, or acquires none.
+   * Acquires all shards with one reference and passes them to the listener, or acquires none. A
+   * context keeps a reference to each shard.
    */
-  private boolean tryAcquireAligned(IndexShards index) {
-    int[] numbers = index.shardNumbers();
-    ShardId[] ids = new ShardId[numbers.length];
-    Object[] stores = new Object[numbers.length];
-    for (int i = 0; i < numbers.length; i++) {
-      ids[i] = new ShardId(index.index(), numbers[i]);
-      stores[i] = services.copies().findReadableStore(ids[i]);
-      if (stores[i] == null || (i > 0 && numbers[i] < numbers[i - 1])) {
-        return false;
-      }
-    }
-    List<NodeSearcher.ShardReader> readers =
-        services.searcher().tryAcquireAligned(index.index(), numbers);
-    if (readers == null) {
+  private boolean tryAcquireAligned() {
+    IndexShards index = request.indices().getFirst();
+    NodeSearcher.GroupReader reader =
+        request.indices().size() == 1
+                && failures.isEmpty()
+                && isAscending(index.shardNumbers())
+                && !(request.operation() instanceof SearchMessages.OpenContext)
+            ? services.searcher().tryAcquireAligned(index.index(), index.shardNumbers())
+            : null;
+    if (reader == null) {
       return false;
     }
     // A state that is read after the last reader has every field of the readers' documents.
     ClusterState state = services.clusterView().getState();
     IndexState indexState = state.getIndex(index.index());
-    for (int i = 0; i < numbers.length; i++) {
-      if (indexState == null || services.copies().findReadableStore(ids[i]) != stores[i]) {
-        readers.forEach(NodeSearcher.ShardReader::releaseReference);
-        shards.clear();
-        return false;
-      }
-      addShard(index, ids[i], indexState, readers.get(i));
-    }
-    listener.accept(shards, state.version());
-    return true;
-  }
-
-  private boolean tryAcquireAtOnce(IndexShards index, ShardId id, IndexState indexState) {
-    Object store = services.copies().findReadableStore(id);
-    NodeSearcher.ShardReader reader = store == null ? null : services.searcher().acquireReader(id);
-    if (reader == null) {
-      return false;
-    } else if (services.copies().findReadableStore(id) != store) {
+    if (indexState == null || !areStoresOpen()) {
       reader.releaseReference();
       return false;
     }
-    addShard(index, id, indexState, reader);
+    listener.accept(
+        new AlignedShards(
+            reader,
+            indexState.metadata(),
+            index.filter(),
+            index.firstOrdinal(),
+            index.shardNumbers()),
+        state.version());
     return true;
   }
 
-  private void acquireWithProof(Target target, SearchMessages.InSyncProof proof) {
+  private static boolean isAscending(int[] numbers) {
+    for (int i = 1; i < numbers.length; i++) {
+      if (numbers[i] <= numbers[i - 1]) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean areStoresOpen() {
+    for (Store store : stores) {
+      if (store == null || !store.isOpen()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the readable shards, except those that it passes to {@code closedListener}. */
+  private List<Shard> acquireEachShard(Consumer<Target> closedListener) {
+    List<Shard> shards = new ArrayList<>(stores.length);
+    int position = -1;
+    for (IndexShards index : request.indices()) {
+      IndexState indexState = services.clusterView().getState().getIndex(index.index());
+      for (int number : index.shardNumbers()) {
+        Store store = stores[++position];
+        if (store == null) {
+          continue;
+        }
+        ShardId id = new ShardId(index.index(), number);
+        NodeSearcher.ShardReader reader = services.searcher().acquireReader(id);
+        if (reader != null && indexState != null && store.isOpen()) {
+          shards.add(
+              new Shard(
+                  index.firstOrdinal() + number,
+                  id,
+                  indexState.metadata(),
+                  index.filter(),
+                  reader));
+          continue;
+        } else if (reader != null) {
+          reader.releaseReference();
+        }
+        stores[position] = null;
+        closedListener.accept(new Target(index, id, position));
+      }
+    }
+    return shards;
+  }
+
+  private void awaitWithProof(Target target, SearchMessages.InSyncProof proof) {
     IndexState index = services.clusterView().getState().getIndex(target.id().index());
     SearchMessages.IndexDefinition expected = proof.definitions().get(target.id().index());
     if (index != null
         && expected != null
         && index.metadata().mapping().version() >= expected.mappingVersion()
         && index.metadata().settings().equals(expected.settings())) {
-      acquireWhenReadable(target);
+      awaitReadable(target);
     } else {
       failures.put(
           target.getOrdinal(),
@@ -176,14 +231,14 @@ final class ShardAcquisition {
     SearchMessages.InSyncProof proof = request.inSyncProof();
     if (proof != null && !services.clusterView().hasLease()) {
       removeWait();
-      deferredTargets.forEach(target -> acquireWithProof(target, proof));
+      deferredTargets.forEach(target -> awaitWithProof(target, proof));
       completeStep();
       return;
     }
     Callback<ClusterState> callback =
         Callback.createCallback(
             _ -> {
-              deferredTargets.forEach(this::acquireWhenReadable);
+              deferredTargets.forEach(this::awaitReadable);
               completeStep();
             },
             _ ->
@@ -200,9 +255,9 @@ final class ShardAcquisition {
     completeStep();
   }
 
-  private void acquireWhenReadable(Target target) {
+  private void awaitReadable(Target target) {
     if (services.copies().isReadable(target.id())) {
-      acquireShard(target);
+      recordReadable(target);
     } else if (!tryAddWait()) {
       failures.put(target.getOrdinal(), WAIT_REJECTION);
     } else {
@@ -210,7 +265,7 @@ final class ShardAcquisition {
       Callback<Unit> callback =
           Callback.createCallback(
               _ -> {
-                acquireShard(target);
+                recordReadable(target);
                 completeStep();
               },
               failure -> {
@@ -224,23 +279,16 @@ final class ShardAcquisition {
     }
   }
 
-  private void acquireShard(Target target) {
-    IndexState indexState = services.clusterView().getState().getIndex(target.id().index());
-    NodeSearcher.ShardReader reader =
-        indexState == null ? null : services.searcher().acquireReader(target.id());
-    if (indexState == null || reader == null) {
-      failures.put(
-          target.getOrdinal(), SearchFailures.createNoCopy("the copy is not open on this node"));
-    } else {
-      addShard(target.index(), target.id(), indexState, reader);
+  private void recordReadable(Target target) {
+    stores[target.position()] = services.copies().findOpenStore(target.id());
+    if (stores[target.position()] == null) {
+      failClosedTarget(target);
     }
   }
 
-  private void addShard(
-      IndexShards index, ShardId id, IndexState indexState, NodeSearcher.ShardReader reader) {
-    shards.add(
-        new Shard(
-            index.firstOrdinal() + id.number(), id, indexState.metadata(), index.filter(), reader));
+  private void failClosedTarget(Target target) {
+    failures.put(
+        target.getOrdinal(), SearchFailures.createNoCopy("the copy is not open on this node"));
   }
 
   private boolean tryAddWait() {
@@ -256,14 +304,18 @@ final class ShardAcquisition {
   }
 
   private void completeStep() {
-    if (--pendingCount == 0) {
-      shards.sort(Comparator.comparingInt(Shard::ordinal));
-      services.searcher().alignReaders(shards);
-      // A state that is read after the last reader has every field of the readers' documents.
-      ClusterState state = services.clusterView().getState();
-      applyMetadata(shards, state);
-      listener.accept(shards, state.version());
+    if (--pendingCount == 0 && !tryAcquireAligned()) {
+      completeAcquisition(acquireEachShard(this::failClosedTarget));
     }
+  }
+
+  private void completeAcquisition(List<Shard> shards) {
+    shards.sort(Comparator.comparingInt(Shard::ordinal));
+    services.searcher().alignReaders(shards);
+    // A state that is read after the last reader has every field of the readers' documents.
+    ClusterState state = services.clusterView().getState();
+    applyMetadata(shards, state);
+    listener.accept(shards, state.version());
   }
 
   /** Gives {@code shards} the metadata that their indices have in {@code state}. */

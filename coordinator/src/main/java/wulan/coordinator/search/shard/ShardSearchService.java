@@ -33,6 +33,7 @@ import wulan.coordinator.search.protocol.SearchMessages.ShardsResponse;
 import wulan.coordinator.search.protocol.SearchMessages.ShardsResult;
 import wulan.coordinator.search.protocol.SearchMessages.SmallQueryResult;
 import wulan.coordinator.search.protocol.SearchMessages.StatisticsResult;
+import wulan.engineapi.search.AlignedShards;
 import wulan.engineapi.search.NodeSearcher;
 import wulan.engineapi.search.NodeSearcher.Shard;
 import wulan.engineapi.search.PartialResult;
@@ -165,13 +166,17 @@ public final class ShardSearchService {
   }
 
   static void releaseReaders(List<Shard> shards) {
-    for (Shard shard : shards) {
-      shard.reader().releaseReference();
-    }
+    AlignedShards.listReferences(shards).forEach(NodeSearcher.ShardReader::releaseReference);
   }
 
   /** {@code shards} are sorted by ordinal, so those of one index are adjacent. */
   private void countSearches(List<Shard> shards) {
+    if (shards instanceof AlignedShards aligned) {
+      counter.addSearches(
+          shards.getFirst().id().index(),
+          new SearchLoadReport.Work(shards.size(), aligned.getReader().getDocumentCount()));
+      return;
+    }
     for (int start = 0, end = 0; start < shards.size(); start = end) {
       IndexUuid index = shards.get(start).id().index();
       long documentCount = 0;

@@ -12,7 +12,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.coordinator.search.SearchFailures;
 import wulan.coordinator.search.admission.SearchQueue;
+import wulan.engineapi.search.AlignedShards;
 import wulan.engineapi.search.NodeSearcher.Shard;
+import wulan.engineapi.search.NodeSearcher.ShardReader;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.FailureKind;
@@ -81,7 +83,7 @@ public final class ShardsWork {
   /** Returns whether the node is short of heap that releasing {@code shards} can free. */
   static boolean isPinningScarceMemory(MemoryBudgets memory, List<Shard> shards) {
     return memory.heap.isExceeded()
-        && shards.stream().anyMatch(shard -> shard.reader().pinsMemory());
+        && AlignedShards.listReferences(shards).stream().anyMatch(ShardReader::pinsMemory);
   }
 
   /** Sets the shards whose readers only this request keeps. */

@@ -106,12 +106,39 @@ public final class SharedSnapshot implements ShardSnapshot {
     membership.recordStoreAccess(findSlot(shardNumber), nowNanos);
   }
 
-  /** As {@link #findMember}, but only shortly after {@link #recordStoreAccess}. */
-  public @Nullable ShardSnapshot findAccessedMember(int shardNumber, long nowNanos) {
-    int slot = findSlot(shardNumber);
-    return slot >= 0 && membership.hasRecentStoreAccess(slot, nowNanos)
-        ? snapshotsBySlot[slot]
-        : null;
+  /**
+   * Returns the slots of {@code shardNumbers}, or null unless all are served and have had a recent
+   * {@link #recordStoreAccess}.
+   */
+  public @Nullable BitSet findAccessedSlots(int[] shardNumbers, long nowNanos) {
+    BitSet slots = new BitSet(getSlotCount());
+    for (int shardNumber : shardNumbers) {
+      int slot = findSlot(shardNumber);
+      if (slot < 0 || !membership.hasRecentStoreAccess(slot, nowNanos)) {
+        return null;
+      }
+      slots.set(slot);
+    }
+    return slots;
+  }
+
+  /** Returns the snapshot of the served {@code shardNumber}, as {@link #findMember} does. */
+  public ShardSnapshot getServedMember(int shardNumber) {
+    return requireNonNull(snapshotsBySlot[findSlot(shardNumber)]);
+  }
+
+  /** Returns about how many documents {@code memberCount} members have, deleted ones included. */
+  public long estimateDocCount(int memberCount) {
+    long docCount = 0;
+    for (SharedView view : views) {
+      docCount += view.getMaxDoc();
+    }
+    return docCount * memberCount / membership.occupiedSlots.cardinality();
+  }
+
+  /** Returns whether {@link #hasSealedTail} holds for a member in the served {@code slots}. */
+  public boolean hasSealedMemberTail(BitSet slots) {
+    return slots.stream().anyMatch(slot -> requireNonNull(snapshotsBySlot[slot]).hasSealedTail());
   }
 
   /**
@@ -225,7 +252,7 @@ public final class SharedSnapshot implements ShardSnapshot {
   }
 
   private ShardSnapshot getMember(long key) {
-    return requireNonNull(snapshotsBySlot[findSlot(getShardNumber(key))]);
+    return getServedMember(getShardNumber(key));
   }
 
   @Override
