@@ -29,7 +29,7 @@ record ForceMerger(
             throw new StoreRefusedException("the force merge is cancelled");
           }
         };
-    compactor.flushTail(Goal.FEW_MERGES, () -> true);
+    compactor.flushTail(Goal.FEW_MERGES, () -> true, maintenance.createFlushPacer()::paceWork);
     Pacer pacer = maintenance.createPacer(WorkClass.MERGE, abortCheck);
     int lastIndex = Math.max(maxSegmentCount, 1) - 1;
     compactor.mergeSegments(

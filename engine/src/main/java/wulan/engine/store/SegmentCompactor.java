@@ -133,11 +133,11 @@ final class SegmentCompactor {
   }
 
   /** Flushes the tail, unless {@code isDue} is false once a running flush has ended. */
-  void flushTail(Goal goal, BooleanSupplier isDue) throws IOException {
+  void flushTail(Goal goal, BooleanSupplier isDue, IORunnable abortCheck) throws IOException {
     flushLock.lock();
     try {
       if (isDue.getAsBoolean()) {
-        flushFiles(goal, false).close();
+        flushFiles(goal, false, abortCheck).close();
       }
     } finally {
       flushLock.unlock();
@@ -163,7 +163,7 @@ final class SegmentCompactor {
   }
 
   /** Writes the tail, with any small segments before it. The caller closes the result. */
-  FlushedFiles flushFiles(Goal goal, boolean forCommit) throws IOException {
+  FlushedFiles flushFiles(Goal goal, boolean forCommit, IORunnable abortCheck) throws IOException {
     flushLock.lock();
     try {
       // Checked first, so that the retries on a full disk do not each seal a tail.
@@ -172,7 +172,7 @@ final class SegmentCompactor {
       List<Segment> unavailable = mergingSegments;
       Checkpoint checkpoint = state.sealTail(usage, forCommit);
       try {
-        FlushedFiles flushed = flushCheckpoint(checkpoint, unavailable, goal);
+        FlushedFiles flushed = flushCheckpoint(checkpoint, unavailable, goal, abortCheck);
         usage.releaseSealed();
         return flushed;
       } catch (IOException | RuntimeException exception) {
@@ -284,6 +284,11 @@ final class SegmentCompactor {
     return state.peekSegments().findDamage() != null;
   }
 
+  /** Returns whether a thread waits for the running flush. */
+  boolean isFlushAwaited() {
+    return flushLock.hasQueuedThreads();
+  }
+
   /** Returns whether a merge is running, so that another one would wait. */
   boolean isMerging() {
     return mergeLock.isLocked();
@@ -333,7 +338,7 @@ final class SegmentCompactor {
     }
   }
 
-  private FlushedFiles flushCheckpoint(Checkpoint checkpoint, List<Segment> unavailable, Goal goal)
+  private FlushedFiles flushCheckpoint(Checkpoint checkpoint, List<Segment> unavailable, Goal goal, IORunnable abortCheck)
       throws IOException {
     List<SegmentView> views = checkpoint.views();
     int firstTail = checkpoint.listDiskViews().size();
@@ -348,11 +353,11 @@ final class SegmentCompactor {
       start--;
     }
     start = Math.min(firstTail, start + planner.selectFlushStart(views.subList(start, end), goal));
-    try (MergeResult result = mergeRange(checkpoint, new Range(start, end), LossPolicy.NONE)) {
+    try (MergeResult result = mergeRange(checkpoint, new Range(start, end), LossPolicy.NONE, abortCheck, null)) {
       return describeFiles(checkpoint, start, result);
     } catch (CorruptRecordException | ReadFailedException _) {
       try (MergeResult result =
-          mergeRange(checkpoint, new Range(firstTail, end), LossPolicy.NONE)) {
+          mergeRange(checkpoint, new Range(firstTail, end), LossPolicy.NONE, abortCheck, null)) {
         return describeFiles(checkpoint, firstTail, result);
       }
     }

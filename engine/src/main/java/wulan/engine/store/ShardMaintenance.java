@@ -28,8 +28,8 @@ final class ShardMaintenance {
   private static final int READ_RETRY_TICK_COUNT = 4;
   static final int SEARCH_IDLE_TICK_COUNT = 20;
 
-  /** Searches depend on the short merges of new segments, so a merge is urgent for this long. */
-  private static final int URGENT_MERGE_TICK_COUNT = 2;
+  /** Searches depend on flushes and the merges of new segments, which count as short for so long. */
+  private static final int SHORT_TASK_TICK_COUNT = 2;
 
   /** Garbage is urgent once its part above the limit is more than the free space over this. */
   private static final int FREE_SPACE_DIVISOR = 4;
@@ -152,7 +152,7 @@ final class ShardMaintenance {
     idleCheckPending = true;
     if (isFlushOverdue()) {
       try {
-        compactor.flushTail(getGoal(), this::isFlushOverdue);
+        compactor.flushTail(getGoal(), this::isFlushOverdue, health::ensureOpen);
       } catch (StoreRefusedException _) {
         compactor.flushTailToHeap(node.overflow);
       }
@@ -191,17 +191,31 @@ final class ShardMaintenance {
    * while the node's merges are behind, because it occupies a merge thread or a merge lock.
    */
   Pacer createPacer(WorkClass workClass, IORunnable abortCheck) {
-    long urgentUntilTick =
-        workClass == WorkClass.MERGE ? node.getTick() + URGENT_MERGE_TICK_COUNT : 0;
+    long shortUntilTick = workClass == WorkClass.MERGE ? node.getTick() + SHORT_TASK_TICK_COUNT : 0;
     return new Pacer(
         node.getBudget(),
         () ->
-            (node.getTick() < urgentUntilTick && !node.getBudget().isDeferringWork())
-                    || node.hasMergeBacklog()
-                    || needsRepair()
+            node.hasMergeBacklog() || needsRepair()
                 ? WorkClass.URGENT
-                : workClass,
+                : node.getTick() < shortUntilTick ? WorkClass.FLUSH : workClass,
         abortCheck);
+  }
+
+  /**
+   * Returns the pacer of a background flush or a commit, on its thread. It becomes urgent once it is
+   * no longer short, another thread waits for it, or the tails exceed their budget.
+   */
+  Pacer createFlushPacer() {
+    long shortUntilTick = node.getTick() + SHORT_TASK_TICK_COUNT;
+    return new Pacer(
+        node.getBudget(),
+        () ->
+            node.getTick() >= shortUntilTick
+                    || compactor.isFlushAwaited()
+                    || node.getUsedBytes() > limits.tailBudgetBytes()
+                ? WorkClass.URGENT
+                : WorkClass.FLUSH,
+        health::ensureOpen);
   }
 
   /** Like {@link #createPacer}, for a garbage collection. It is urgent before the disk fills. */
@@ -332,7 +346,7 @@ final class ShardMaintenance {
   private void runFlush(long scheduledBytes) {
     try {
       // A smaller tail means that a commit or a writer has flushed meanwhile.
-      compactor.flushTail(getGoal(), () -> usage.getActiveBytes() >= scheduledBytes);
+      compactor.flushTail(getGoal(), () -> usage.getActiveBytes() >= scheduledBytes, createFlushPacer()::paceWork);
       scheduleMerge();
     } catch (IOException exception) {
       flushRetryTick = node.getTick() + FLUSH_RETRY_TICK_COUNT;

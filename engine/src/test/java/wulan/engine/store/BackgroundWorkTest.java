@@ -221,7 +221,7 @@ class BackgroundWorkTest {
   private void exhaustBudget() {
     clockStepNanos = 0;
     budget.setLimits(Traffic.WRITES, 1, 1);
-    budget.chargeWork(WorkClass.MERGE, 1L << 40, 0);
+    budget.chargeBytes(WorkClass.MERGE, 1L << 40);
   }
 
   /** Edits the members {@code keys} of every {@code step}th listing, or deletes it, and commits. */

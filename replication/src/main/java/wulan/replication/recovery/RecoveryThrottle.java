@@ -246,7 +246,7 @@ public final class RecoveryThrottle {
       }
       Permit permit = queue.removeFirst();
       ceilingBucket.chargeUnits(nowNanos, workClass, permit.bytes);
-      budget.chargeWork(usesBudget ? workClass : WorkClass.URGENT, permit.bytes, 0);
+      budget.chargeBytes(usesBudget ? workClass : WorkClass.URGENT, permit.bytes);
       grantedPermits.add(permit);
     }
     return Long.MAX_VALUE;

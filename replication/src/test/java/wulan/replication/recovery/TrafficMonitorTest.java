@@ -14,36 +14,30 @@ class TrafficMonitorTest {
 
   private final TrafficMonitor monitor = new TrafficMonitor();
   private long nowNanos;
+  private long walPosition;
 
-  /** Returns the traffic of each tick, in which {@code slowCount} of 10 searches are slow. */
-  private List<Traffic> runSearches(int seconds, int slowCount) {
+  /** Returns the traffic of each tick. */
+  private List<Traffic> runTicks(int seconds, int searchCount, int writeCount) {
     List<Traffic> traffic = new ArrayList<>();
     for (int tick = 0; tick < seconds * TICKS_PER_SECOND; tick++) {
-      for (int search = 0; search < 10; search++) {
-        monitor.recordSearchLatency(Nanos.ofMillis(search < slowCount ? 200 : 5));
+      for (int search = 0; search < searchCount; search++) {
+        monitor.recordSearchLatency(Nanos.ofMillis(200));
       }
       nowNanos += Nanos.ofSeconds(1) / TICKS_PER_SECOND;
-      traffic.add(monitor.updateTraffic(nowNanos, 0));
+      walPosition += writeCount;
+      traffic.add(monitor.updateTraffic(nowNanos, walPosition));
     }
     return traffic;
   }
 
   @Test
-  void defersBackgroundWorkOnlyWhileMostSearchesAreSlow() {
-    assertThat(runSearches(10, 4)).containsOnly(Traffic.SEARCHES);
-    assertThat(runSearches(10, 6)).containsOnly(Traffic.SLOW_SEARCHES);
-    runSearches(1, 0);
-    assertThat(runSearches(10, 0)).containsOnly(Traffic.SEARCHES);
-  }
-
-  @Test
-  void defersAQuarterOfTheTimeOnceSearchesHaveBeenSlowFor30Seconds() {
-    assertThat(runSearches(30, 10)).containsOnly(Traffic.SLOW_SEARCHES);
-
-    assertThat(Collections.frequency(runSearches(100, 10), Traffic.SLOW_SEARCHES))
-        .isBetween(24 * TICKS_PER_SECOND, 26 * TICKS_PER_SECOND);
-
-    runSearches(92, 0);
-    assertThat(runSearches(30, 10)).containsOnly(Traffic.SLOW_SEARCHES);
+  void requestsCountAsTrafficForFiveSeconds() {
+    assertThat(runTicks(10, 0, 0)).containsOnly(Traffic.NONE);
+    assertThat(runTicks(10, 0, 1)).containsOnly(Traffic.WRITES);
+    assertThat(runTicks(10, 10, 1)).containsOnly(Traffic.SEARCHES);
+    assertThat(runTicks(4, 0, 1)).containsOnly(Traffic.SEARCHES);
+    assertThat(runTicks(2, 0, 1)).endsWith(Traffic.WRITES);
+    assertThat(runTicks(4, 0, 0)).containsOnly(Traffic.WRITES);
+    assertThat(runTicks(2, 0, 0)).endsWith(Traffic.NONE);
   }
 }

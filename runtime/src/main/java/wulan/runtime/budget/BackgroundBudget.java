@@ -1,11 +1,16 @@
 package wulan.runtime.budget;
 
+import wulan.runtime.RunQueueClock;
 import java.util.function.LongSupplier;
 
 /**
  * The bytes and the CPU time that all background work of a node shares. A limit applies only while
- * the node serves the requests that it protects. Thread-safe. See
- * journal/decisions/background-budget.md.
+ * the node serves the requests that it protects. Thread-safe. See journal/decisions/background-budget.md.
+ *
+ * <p>The charge for CPU time depends on how long the work has waited for a processor, which shows
+ * whether other threads need it, also those of other processes. So work on idle processors gets
+ * several times the limit, and routine work on saturated ones a part of it. See
+ * journal/decisions/yielding-background-work.md.
  */
 public final class BackgroundBudget {
   /** The rate of a budget whose limits have not been set. */
@@ -18,13 +23,17 @@ public final class BackgroundBudget {
     /** Bytes are limited, because writes wait for the disk. CPU time is left to imports' merges. */
     WRITES,
     /** Bytes and CPU time are limited. */
-    SEARCHES,
-    /** As {@link #SEARCHES} with a fifth of the CPU time, because most searches are slow. */
-    SLOW_SEARCHES
+    SEARCHES
   }
 
-  private static final int SLOW_SEARCHES_CPU_DIVISOR = 5;
-  private static final int ROUTINE_MERGE_CPU_FACTOR = 3;
+  /** CPU time without a wait is charged at this fraction. */
+  private static final int IDLE_CPU_DIVISOR = 3;
+
+  /** The time in a run queue is charged at this multiple. */
+  private static final int WAIT_FACTOR = 4;
+
+  /** Routine work is charged at most this multiple of its CPU time, and other work at most once. */
+  private static final int MAX_ROUTINE_CPU_FACTOR = 6;
 
   private final LongSupplier clock;
   private final PriorityBucket byteBucket = new PriorityBucket();
@@ -45,31 +54,34 @@ public final class BackgroundBudget {
     this.traffic = traffic;
     long nowNanos = clock.getAsLong();
     byteBucket.setRate(nowNanos, bytesPerSecond);
-    long cpuNanosPerSecond = (long) (processorCount * 1e9);
-    cpuBucket.setRate(
-        nowNanos,
-        switch (traffic) {
-          case NONE, WRITES -> 0;
-          case SEARCHES -> cpuNanosPerSecond;
-          case SLOW_SEARCHES -> cpuNanosPerSecond / SLOW_SEARCHES_CPU_DIVISOR;
-        });
+    cpuBucket.setRate(nowNanos, traffic == Traffic.SEARCHES ? (long) (processorCount * 1e9) : 0);
   }
 
-  /** Returns whether work that can wait should leave the processors to searches. */
-  public boolean isDeferringWork() {
-    return traffic == Traffic.SLOW_SEARCHES;
+  /** Returns whether CPU time is limited, so that work should also pass on its processor often. */
+  public boolean isLimitingCpu() {
+    return traffic == Traffic.SEARCHES;
   }
 
-  /** Records work that {@code workClass} has done, or starts now. */
-  public synchronized void chargeWork(WorkClass workClass, long byteCount, long cpuNanos) {
+  /** Records the bytes that {@code workClass} has transferred, or starts to. */
+  public synchronized void chargeBytes(WorkClass workClass, long byteCount) {
     if (isLimited(workClass)) {
-      long nowNanos = clock.getAsLong();
-      byteBucket.chargeUnits(nowNanos, workClass, byteCount);
-      cpuBucket.chargeUnits(
-          nowNanos,
-          workClass,
-          workClass == WorkClass.ROUTINE_MERGE ? ROUTINE_MERGE_CPU_FACTOR * cpuNanos : cpuNanos);
+      byteBucket.chargeUnits(clock.getAsLong(), getByteClass(workClass), byteCount);
     }
+  }
+
+  /**
+   * Records CPU time that {@code workClass} has used.
+   *
+   * @param waitNanos the thread's time in a run queue meanwhile, or {@link RunQueueClock#UNKNOWN}
+   */
+  public synchronized void chargeCpu(WorkClass workClass, long cpuNanos, long waitNanos) {
+    long maxNanos = workClass.isRoutine() ? MAX_ROUTINE_CPU_FACTOR * cpuNanos : cpuNanos;
+    cpuBucket.chargeUnits(
+        clock.getAsLong(),
+        workClass,
+        waitNanos == RunQueueClock.UNKNOWN
+            ? cpuNanos
+            : Math.min(maxNanos, cpuNanos / IDLE_CPU_DIVISOR + WAIT_FACTOR * waitNanos));
   }
 
   /** Returns 0 if {@code workClass} may work now, and otherwise the time until it asks again. */
@@ -77,9 +89,13 @@ public final class BackgroundBudget {
     long nowNanos = clock.getAsLong();
     return isLimited(workClass)
         ? Math.max(
-            byteBucket.computeDelayNanos(nowNanos, workClass),
+            byteBucket.computeDelayNanos(nowNanos, getByteClass(workClass)),
             cpuBucket.computeDelayNanos(nowNanos, workClass))
         : 0;
+  }
+
+  private static WorkClass getByteClass(WorkClass workClass) {
+    return workClass == WorkClass.FLUSH ? WorkClass.URGENT : workClass;
   }
 
   private boolean isLimited(WorkClass workClass) {

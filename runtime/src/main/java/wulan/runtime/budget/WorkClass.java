@@ -8,17 +8,21 @@ public enum WorkClass {
   REBUILD,
   /** Work that writes or searches would otherwise wait for. It is charged, but never delayed. */
   URGENT,
+  /** Flushes, commits and the short merges that follow them. They wait only for CPU time. */
+  FLUSH,
   /** Merges, and the garbage collection of value files. */
   MERGE,
   /** Moves of copies, and snapshots. */
   TRANSFER,
   /** Work that only makes later searches faster, such as reordering a segment. */
   OPTIMIZATION,
-  /**
-   * The merges of shared indexes and their members, while they keep up with the writes. They get a
-   * third of the CPU time, because a burst at the full rate would fill a busy node's queues.
-   */
+  /** The merges of shared indexes and their members, while they keep up with the writes. */
   ROUTINE_MERGE,
   /** The periodic verification of all files. It never ends, so it gets only its minimum share. */
-  SCRUB
+  SCRUB;
+
+  /** Returns whether the work can wait for minutes, and so mostly uses idle processors. */
+  boolean isRoutine() {
+    return compareTo(OPTIMIZATION) >= 0;
+  }
 }

@@ -1,5 +1,6 @@
 package wulan.runtime.budget;
 
+import wulan.runtime.RunQueueClock;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -72,43 +73,64 @@ class BackgroundBudgetTest {
   void cpuTimeIsLimitedOnlyBesideSearches() {
     budget.setLimits(Traffic.SEARCHES, BYTES_PER_SECOND, 0.5);
     nowNanos += Nanos.ofSeconds(1); // Each class collects its burst.
-    budget.chargeWork(WorkClass.MERGE, 0, Nanos.ofSeconds(1));
+    budget.chargeCpu(WorkClass.MERGE, Nanos.ofSeconds(1), RunQueueClock.UNKNOWN);
     nowNanos += Nanos.ofMillis(1900);
     assertThat(budget.computeDelayNanos(WorkClass.MERGE)).isPositive();
     nowNanos += Nanos.ofMillis(200);
     assertThat(budget.computeDelayNanos(WorkClass.MERGE)).isZero();
 
-    budget.chargeWork(WorkClass.MERGE, 0, Nanos.ofSeconds(1));
+    budget.chargeCpu(WorkClass.MERGE, Nanos.ofSeconds(1), RunQueueClock.UNKNOWN);
     budget.setLimits(Traffic.WRITES, BYTES_PER_SECOND, 0.5);
     assertThat(budget.computeDelayNanos(WorkClass.MERGE)).isZero();
   }
 
   @Test
-  void slowSearchesLeaveAFifthOfTheCpuTime() {
-    budget.setLimits(Traffic.SLOW_SEARCHES, BYTES_PER_SECOND, 0.5);
-    nowNanos += Nanos.ofSeconds(10); // Each class collects its burst.
-    budget.chargeWork(WorkClass.MERGE, 0, Nanos.ofSeconds(1));
-    nowNanos += Nanos.ofMillis(9800);
-    assertThat(budget.computeDelayNanos(WorkClass.MERGE)).isPositive();
-    nowNanos += Nanos.ofMillis(400);
-    assertThat(budget.computeDelayNanos(WorkClass.MERGE)).isZero();
+  void workOnIdleProcessorsGetsThreeTimesTheLimit() {
+    assertThat(measureCpuShare(WorkClass.ROUTINE_MERGE, 0)).isCloseTo(3, within(0.05));
+    assertThat(measureCpuShare(WorkClass.FLUSH, 0)).isCloseTo(3, within(0.05));
   }
 
   @Test
-  void routineMergesGetAThirdOfTheCpuTime() {
-    budget.setLimits(Traffic.SEARCHES, BYTES_PER_SECOND, 0.5);
-    nowNanos += Nanos.ofSeconds(10); // Each class collects its burst.
-    budget.chargeWork(WorkClass.ROUTINE_MERGE, 0, Nanos.ofSeconds(1));
-    nowNanos += Nanos.ofMillis(5800);
-    assertThat(budget.computeDelayNanos(WorkClass.ROUTINE_MERGE)).isPositive();
-    nowNanos += Nanos.ofMillis(400);
-    assertThat(budget.computeDelayNanos(WorkClass.ROUTINE_MERGE)).isZero();
+  void routineWorkYieldsToTheThreadsThatItWaitsFor() {
+    assertThat(measureCpuShare(WorkClass.ROUTINE_MERGE, 0.5)).isCloseTo(3 / 7.0, within(0.01));
+    assertThat(measureCpuShare(WorkClass.ROUTINE_MERGE, 50)).isCloseTo(1 / 6.0, within(0.01));
+    assertThat(measureCpuShare(WorkClass.OPTIMIZATION, 50)).isCloseTo(1 / 6.0, within(0.01));
+  }
+
+  @Test
+  void otherWorkKeepsTheLimitOnSaturatedProcessors() {
+    assertThat(measureCpuShare(WorkClass.MERGE, 50)).isCloseTo(1, within(0.02));
+    assertThat(measureCpuShare(WorkClass.FLUSH, 50)).isCloseTo(1, within(0.02));
+  }
+
+  @Test
+  void flushWaitsForNoBytes() {
+    budget.setLimits(Traffic.SEARCHES, 1, 1);
+    budget.chargeBytes(WorkClass.FLUSH, STEP_BYTES);
+
+    assertThat(budget.computeDelayNanos(WorkClass.FLUSH)).isZero();
+  }
+
+  /** Returns the CPU time of a class that waits {@code waitFactor} times that, over the limit. */
+  private double measureCpuShare(WorkClass workClass, double waitFactor) {
+    double processorCount = 0.1;
+    long sliceNanos = Nanos.ofMillis(1);
+    budget.setLimits(Traffic.SEARCHES, BYTES_PER_SECOND, processorCount);
+    int sliceCount = 0;
+    for (int millis = 0; millis < RUN_SECONDS * 1000; millis++) {
+      nowNanos += sliceNanos;
+      if (budget.computeDelayNanos(workClass) == 0) {
+        budget.chargeCpu(workClass, sliceNanos, (long) (waitFactor * sliceNanos));
+        sliceCount++;
+      }
+    }
+    return sliceCount / (RUN_SECONDS * 1000 * processorCount);
   }
 
   @Test
   void raisedRateAppliesToAnExistingDebt() {
     budget.setLimits(Traffic.WRITES, 1, 1);
-    budget.chargeWork(WorkClass.TRANSFER, STEP_BYTES, 0);
+    budget.chargeBytes(WorkClass.TRANSFER, STEP_BYTES);
 
     budget.setLimits(Traffic.WRITES, BYTES_PER_SECOND, 1);
     nowNanos += Nanos.ofMillis(100); // The higher classes first collect their bursts.
@@ -123,7 +145,7 @@ class BackgroundBudgetTest {
       nowNanos += Nanos.ofMillis(1);
       for (WorkClass workClass : workClasses) {
         if (budget.computeDelayNanos(workClass) == 0) {
-          budget.chargeWork(workClass, STEP_BYTES, 0);
+          budget.chargeBytes(workClass, STEP_BYTES);
           shares.merge(workClass, (double) STEP_BYTES, Double::sum);
         }
       }

@@ -1,5 +1,6 @@
 package wulan.engine.store.file;
 
+import wulan.runtime.RunQueueClock;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -12,8 +13,7 @@ import wulan.runtime.budget.WorkClass;
 
 /**
  * Charges the CPU time and the bytes of one background task to the node's {@link BackgroundBudget},
- * and blocks the task while its class has a debt. So the task must hold no lock that a write, a
- * flush or a search needs. Used only by the thread that has created it.
+ * and blocks the task while its class has a debt. So a task that holds a lock that a write, a flush or a search needs must become urgent when one of those waits. Beside searches, the task also leaves its processor after each millisecond, so that a thread in the run queue gets it. Used only by the thread that has created it.
  */
 public final class Pacer {
   /** The CPU clock takes a system call, so it is read only this often. */
@@ -24,6 +24,8 @@ public final class Pacer {
   /** Bounds the time until a blocked task notices an abort, or a change of its class. */
   private static final long MAX_SLEEP_NANOS = Nanos.ofMillis(50);
 
+  private static final long YIELD_NANOS = 10_000;
+
   private static final ThreadMXBean THREAD_CLOCK = ManagementFactory.getThreadMXBean();
 
   private final BackgroundBudget budget;
@@ -32,6 +34,9 @@ public final class Pacer {
   private long chargeNanos = System.nanoTime();
   private long chargedCpuNanos = THREAD_CLOCK.getCurrentThreadCpuTime();
   private long unchargedBytes;
+
+  /** The last reading of the {@link RunQueueClock}. It is read only while CPU time is limited. */
+  private long chargedWaitNanos = RunQueueClock.UNKNOWN;
 
   /**
    * @param workClass returns the current class of the task, which can rise while it runs
@@ -51,6 +56,10 @@ public final class Pacer {
       return;
     }
     chargeBytes(0);
+    if (budget.isLimitingCpu()) {
+      // Thread.yield would pass the processor only to a thread of the same scheduling group.
+      LockSupport.parkNanos(YIELD_NANOS);
+    }
     for (long delayNanos; (delayNanos = budget.computeDelayNanos(workClass.get())) > 0; ) {
       LockSupport.parkNanos(Math.min(delayNanos, MAX_SLEEP_NANOS));
       abortCheck.run();
@@ -67,7 +76,16 @@ public final class Pacer {
   /** Charges {@code byteCount} and the work so far without waiting, so later work waits for it. */
   public void chargeBytes(long byteCount) {
     long cpuNanos = THREAD_CLOCK.getCurrentThreadCpuTime();
-    budget.chargeWork(workClass.get(), unchargedBytes + byteCount, cpuNanos - chargedCpuNanos);
+    long waitNanos = budget.isLimitingCpu() ? RunQueueClock.readWaitNanos() : RunQueueClock.UNKNOWN;
+    WorkClass currentClass = workClass.get();
+    budget.chargeBytes(currentClass, unchargedBytes + byteCount);
+    budget.chargeCpu(
+        currentClass,
+        cpuNanos - chargedCpuNanos,
+        Math.min(waitNanos, chargedWaitNanos) == RunQueueClock.UNKNOWN
+            ? RunQueueClock.UNKNOWN
+            : waitNanos - chargedWaitNanos);
+    chargedWaitNanos = waitNanos;
     chargedCpuNanos = cpuNanos;
     unchargedBytes = 0;
   }

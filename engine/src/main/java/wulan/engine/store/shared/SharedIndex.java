@@ -383,7 +383,7 @@ public final class SharedIndex {
 
   private boolean flushTail(SharedWriter writer) throws IOException {
     writer.state().sealTail();
-    writer.mergeSegments(WorkClass.URGENT, planner::selectFlush);
+    writer.mergeSegments(WorkClass.FLUSH, planner::selectFlush);
     scheduleSmallMerge(writer.state());
     return false;
   }

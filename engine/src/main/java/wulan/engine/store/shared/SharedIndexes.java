@@ -235,8 +235,11 @@ public final class SharedIndexes implements Closeable {
    * Returns whether the budget is exceeded, and a tail of {@code byteCount} is a large part of it.
    */
   boolean isOverTailShare(long byteCount) {
-    return heapBytes.get() > limits.tailBudgetBytes() / 2
-        && 4 * byteCount * builtIndexCount > limits.tailBudgetBytes();
+    return isOverHalfTailLimit() && 4 * byteCount * builtIndexCount > limits.tailBudgetBytes();
+  }
+
+  boolean isOverHalfTailLimit() {
+    return heapBytes.get() > limits.tailBudgetBytes() / 2;
   }
 
   /** Writes never wait for a shared index, so one that exceeds this limit is dropped. */

@@ -89,9 +89,14 @@ record SharedWriter(
     return result;
   }
 
+  /** Returns whether the next tail is due, or the tails of the node are halfway to their limit. */
+  private boolean isFlushLate() {
+    return state.getTailDocCount() >= node.getLimits().tailDocCount() || node.isOverHalfTailLimit();
+  }
+
   private WorkClass escalateClass(WorkClass workClass) {
     int segmentCount = state.getSegmentCount();
-    if (segmentCount > MAX_SEGMENT_COUNT) {
+    if (segmentCount > MAX_SEGMENT_COUNT || (workClass == WorkClass.FLUSH && isFlushLate())) {
       return WorkClass.URGENT;
     }
     return workClass == WorkClass.ROUTINE_MERGE
