@@ -197,8 +197,12 @@ final class ShardMaintenance {
         () ->
             node.hasMergeBacklog() || needsRepair()
                 ? WorkClass.URGENT
-                : node.getTick() < shortUntilTick ? WorkClass.FLUSH : workClass,
+                : node.getTick() < shortUntilTick ? WorkClass.FLUSH : escalateClass(workClass),
         abortCheck);
+  }
+
+  private WorkClass escalateClass(WorkClass workClass) {
+    return workClass == WorkClass.MEMBER_MERGE && node.hasMergeLag() ? WorkClass.MERGE : workClass;
   }
 
   /**
@@ -406,7 +410,7 @@ final class ShardMaintenance {
         compactor.mergeDueSegments(
                 getGoal(),
                 createPacer(
-                    isServedBySharedIndex() ? WorkClass.ROUTINE_MERGE : WorkClass.MERGE,
+                    isServedBySharedIndex() ? WorkClass.MEMBER_MERGE : WorkClass.MERGE,
                     health::ensureOpen))
             || compactor.mergeSegments(
                 createPacer(WorkClass.OPTIMIZATION, health::ensureOpen),

@@ -68,7 +68,7 @@ final class StoreMaintenance implements Closeable {
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(createThreadFactory("store-timer"));
   private volatile long tick = ShardMaintenance.SEARCH_IDLE_TICK_COUNT;
-  private volatile boolean mergeBacklog;
+  private volatile int maxSegmentCount;
   private volatile long excessGarbageBytes;
 
   StoreMaintenance(StoreLimits limits) {
@@ -92,8 +92,7 @@ final class StoreMaintenance implements Closeable {
         Duration.ofMillis(TICK_MILLIS),
         () -> {
           tick++;
-          mergeBacklog =
-              shards.stream().anyMatch(shard -> shard.getSegmentCount() > MAX_SEGMENT_COUNT);
+          maxSegmentCount = shards.stream().mapToInt(ShardMaintenance::getSegmentCount).max().orElse(0);
           excessGarbageBytes =
               shards.stream().mapToLong(shard -> shard.computeExcessGarbageBytes()).sum();
           shards.forEach(ShardMaintenance::handleTick);
@@ -152,7 +151,12 @@ final class StoreMaintenance implements Closeable {
 
   /** Returns whether the node's merges have fallen behind its writes. */
   boolean hasMergeBacklog() {
-    return mergeBacklog;
+    return maxSegmentCount > MAX_SEGMENT_COUNT;
+  }
+
+  /** Returns whether they are near that, so that idle processors alone do not suffice. */
+  boolean hasMergeLag() {
+    return maxSegmentCount > MAX_SEGMENT_COUNT * 3 / 4;
   }
 
   long getExcessGarbageBytes() {

@@ -16,8 +16,10 @@ public enum WorkClass {
   TRANSFER,
   /** Work that only makes later searches faster, such as reordering a segment. */
   OPTIMIZATION,
-  /** The merges of shared indexes and their members, while they keep up with the writes. */
+  /** The merges of shared indexes, while they keep up with the writes. */
   ROUTINE_MERGE,
+  /** The same for their members, whose segments only writes and fetches visit. */
+  MEMBER_MERGE,
   /** The periodic verification of all files. It never ends, so it gets only its minimum share. */
   SCRUB;
 

@@ -1,5 +1,6 @@
 package wulan.engine.store.shared;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -34,6 +35,11 @@ public final class SharedIndex {
 
   private static final int IDLE_TAIL_DIVISOR = 16;
 
+  /** A speculative build is kept for this many times {@link SharedLimits#dormantTickCount}. */
+  private static final int SPECULATION_TIMEOUT_FACTOR = 6;
+
+  private static final long NOT_SPECULATIVE = Long.MAX_VALUE;
+
   /** An open store of the index. */
   private final class LocalShard implements SharedImport.Candidate {
     final int number;
@@ -66,6 +72,10 @@ public final class SharedIndex {
       }
       Member dormant = target.findDormantMember(number);
       return requested || (dormant != null && store.getSeqNo() >= dormant.lastSeqNo);
+    }
+
+    boolean isNeeded() {
+      return requested || feed.isCovered();
     }
 
     void updateCoverage(SharedState target) {
@@ -111,6 +121,7 @@ public final class SharedIndex {
   private final SharedLimits limits;
   private final SharedMergePlanner planner;
   private final BuildPolicy policy;
+  private final LoadDetector loadDetector = new LoadDetector();
   private final RetryDelay buildDelay;
   private final FilterStatistics filterStatistics =
       new FilterStatistics(System::nanoTime, () -> {});
@@ -133,6 +144,9 @@ public final class SharedIndex {
 
   /** The goal of an open store, or else of the last one. Null until a store has opened. */
   private volatile @Nullable OrderGoal shardGoal;
+
+  /** When a build that has followed a load is dropped, unless a search needs it before. */
+  private volatile long speculationEndTick = NOT_SPECULATIVE;
 
   private volatile long lastWriteTick;
   private boolean closed;
@@ -161,6 +175,7 @@ public final class SharedIndex {
 
   /** Records a search that the index has served for {@code shardCount} shards. */
   public void recordServedSearch(int shardCount) {
+    endSpeculation();
     policy.recordSearch(shardCount);
     node.servedSearchCount.increment();
   }
@@ -184,9 +199,22 @@ public final class SharedIndex {
         shard.requested = true;
       }
     }
+    if (feeds.size() > 1) {
+ endSpeculation();
+}
     // While the index is built, its writes cost without a gain, which must not drop it.
     if (feeds.size() > 1 && (state == null || feeds.stream().anyMatch(ShardFeed::isMember))) {
       policy.recordSearch(feeds.size());
+    }
+  }
+
+  private boolean isSpeculative() {
+    return speculationEndTick != NOT_SPECULATIVE;
+  }
+
+  private void endSpeculation() {
+    if (isSpeculative()) {
+      speculationEndTick = NOT_SPECULATIVE;
     }
   }
 
@@ -283,6 +311,7 @@ public final class SharedIndex {
 
   void recordWrite(long byteCount) {
     policy.recordWrite(byteCount);
+    loadDetector.recordWrite();
   }
 
   void addHeapBytes(long byteCount) {
@@ -306,27 +335,13 @@ public final class SharedIndex {
   /** Builds or drops the index, and starts its due work. Called by one thread. */
   synchronized void handleTick() {
     policy.endPeriod();
-    SharedState current = state;
-    long docCount =
-        shardsByFeed.values().stream()
-            .mapToLong(
-                shard -> shard.requested || shard.feed.isCovered() ? shard.store.getMaxDoc() : 0)
-            .sum();
-    if (current == null) {
-      if (restoredNames.isEmpty()
-          && shardsByFeed.size() > 1
-          && policy.shouldBuild(docCount)
-          && buildDelay.isOver(node.getTick())) {
-        policy.resetBalance();
-        current = createState();
-        state = current;
-      }
-    } else if (!current.isOpen()
-        || policy.shouldDrop(docCount)
-        || Math.max(shardsByFeed.size(), current.countMembers(node.getTick())) < 2) {
-      dropState();
-      return;
+    loadDetector.endPeriod();
+    if (state != null) {
+      dropUselessState(state);
+    } else if (restoredNames.isEmpty() && buildDelay.isOver(node.getTick())) {
+      startDueBuild();
     }
+    SharedState current = state;
     if (current != null) {
       for (LocalShard shard : shardsByFeed.values()) {
         shard.updateCoverage(current);
@@ -342,6 +357,40 @@ public final class SharedIndex {
     }
   }
 
+  private void startDueBuild() {
+    if (shardsByFeed.size() > 1 && policy.shouldBuild(countDocs(LocalShard::isNeeded))) {
+      endSpeculation();
+    } else if (loadDetector.hasLoadEnded(shardsByFeed.size(), countDocs(_ -> true))) {
+      shardsByFeed.values().forEach(shard -> shard.requested = true);
+      speculationEndTick =
+          node.getTick() + (long) SPECULATION_TIMEOUT_FACTOR * limits.dormantTickCount();
+    } else {
+      return;
+    }
+    policy.resetBalance();
+    state = createState();
+  }
+
+  private void dropUselessState(SharedState current) {
+    boolean isOver =
+        !current.isOpen()
+            || node.getTick() >= speculationEndTick
+            || Math.max(shardsByFeed.size(), current.countMembers(node.getTick())) < 2;
+    if (isOver || !isSpeculative()) {
+      loadDetector.resetWrites();
+    }
+    if (isOver || policy.shouldDrop(countDocs(LocalShard::isNeeded))) {
+      dropState();
+    }
+  }
+
+  private long countDocs(Predicate<LocalShard> filter) {
+    return shardsByFeed.values().stream()
+        .filter(filter)
+        .mapToLong(shard -> shard.store.getMaxDoc())
+        .sum();
+  }
+
   /** Deletes the derived data. Later searches can start another build. */
   synchronized void dropState() {
     SharedState current = state;
@@ -354,7 +403,12 @@ public final class SharedIndex {
       node.dropCount.increment();
       shardsByFeed.values().forEach(shard -> shard.feed.setCovered(false, false));
       policy.resetBalance();
-      buildDelay.recordFailure(node.getTick());
+      if (isSpeculative()) {
+        // The first searches must not wait for a delay that they have not caused.
+        loadDetector.recordResumedLoad();
+      } else {
+        buildDelay.recordFailure(node.getTick());
+      }
     }
   }
 
@@ -486,7 +540,7 @@ public final class SharedIndex {
         () -> {
           boolean repeats = false;
           try {
-            repeats = task.apply(new SharedWriter(node, uuid, target, this::createOrderGoal));
+            repeats = task.apply(new SharedWriter(node, uuid, target, this::createOrderGoal, this::isSpeculative));
           } catch (IOException | RuntimeException exception) {
             target.reportFailure(exception);
           } finally {

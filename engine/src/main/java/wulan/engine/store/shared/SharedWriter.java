@@ -1,5 +1,9 @@
 package wulan.engine.store.shared;
 
+import wulan.engine.index.SegmentIndex;
+import wulan.engine.index.format.FilterGuess;
+import java.util.Comparator;
+import java.util.function.BooleanSupplier;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Supplier;
@@ -13,7 +17,7 @@ import wulan.runtime.budget.WorkClass;
 
 /** Writes the files of one {@link SharedState}. Thread-safe; every method blocks. */
 record SharedWriter(
-    SharedIndexes node, IndexUuid index, SharedState state, Supplier<OrderGoal> orderSupplier) {
+    SharedIndexes node, IndexUuid index, SharedState state, Supplier<OrderGoal> orderSupplier, BooleanSupplier isSpeculative) {
   /** A state with more segments shows that its merges have fallen behind the writes. */
   private static final int MAX_SEGMENT_COUNT = 24;
 
@@ -82,11 +86,29 @@ record SharedWriter(
             node,
             SharedFileNames.createName(index),
             inputs,
-            orderSupplier.get(),
+            selectOrder(inputs),
             pacer::paceWork,
             state::reportFailure);
     pacer.chargeBytes(result.file().getSizeBytes());
     return result;
+  }
+
+  /** Until searches have shown their filters, a guessed order serves them better than none. */
+  private OrderGoal selectOrder(List<IndexMerger.Input> inputs) throws IOException {
+    OrderGoal goal = orderSupplier.get();
+    if (!goal.filterShares().isEmpty()) {
+      return goal;
+    }
+    SegmentIndex largest =
+        inputs.stream()
+            .map(IndexMerger.Input::index)
+            .max(Comparator.comparingInt(SegmentIndex::getMaxDoc))
+            .orElseThrow();
+    return new OrderGoal(
+        goal.indexSort(),
+        FilterGuess.guessShares(largest, goal.isPointField()),
+        goal.isPointField(),
+        goal.formatVersion());
   }
 
   /** Returns whether the next tail is due, or the tails of the node are halfway to their limit. */
@@ -98,6 +120,9 @@ record SharedWriter(
     int segmentCount = state.getSegmentCount();
     if (segmentCount > MAX_SEGMENT_COUNT || (workClass == WorkClass.FLUSH && isFlushLate())) {
       return WorkClass.URGENT;
+    }
+    if (workClass == WorkClass.URGENT && isSpeculative.getAsBoolean()) {
+      return WorkClass.MERGE;
     }
     return workClass == WorkClass.ROUTINE_MERGE
             && (segmentCount > MAX_ROUTINE_SEGMENT_COUNT || node.hasWaitingImport())
