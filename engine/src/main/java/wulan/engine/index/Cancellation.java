@@ -1,9 +1,11 @@
 package wulan.engine.index;
 
+import java.io.UncheckedIOException;
+import org.apache.lucene.util.IORunnable;
 import java.io.IOException;
 
 /**
- * Stops a search from inside its loops. A loop reports its work with {@link #countSteps}, which
+ * Stops a search, or paces a merge, from inside its loops. A loop reports its work with {@link #countSteps}, which
  * regularly runs the search's check, and the check throws once the result is no longer needed.
  *
  * <p>The instance is bound to the searching thread, so the iterators that Lucene's queries open on
@@ -14,6 +16,13 @@ public final class Cancellation {
   private static final int STEPS_PER_CHECK = 4096;
 
   private static final ScopedValue<Cancellation> CURRENT = ScopedValue.newInstance();
+
+  @SuppressWarnings("serial")
+  private static final class CheckFailure extends UncheckedIOException {
+    CheckFailure(IOException cause) {
+      super(cause);
+    }
+  }
 
   private final Runnable check;
   private int remainingStepCount = STEPS_PER_CHECK;
@@ -26,6 +35,24 @@ public final class Cancellation {
   public static <T> T runCancellable(Runnable check, ScopedValue.CallableOp<T, IOException> task)
       throws IOException {
     return ScopedValue.where(CURRENT, new Cancellation(check)).call(task);
+  }
+
+  /** As {@link #runCancellable}, for the check of a merge, which can also block. */
+  public static <T> T runPaced(IORunnable check, ScopedValue.CallableOp<T, IOException> task)
+      throws IOException {
+    try {
+      return runCancellable(
+          () -> {
+            try {
+              check.run();
+            } catch (IOException exception) {
+              throw new CheckFailure(exception);
+            }
+          },
+          task);
+    } catch (CheckFailure failure) {
+      throw failure.getCause();
+    }
   }
 
   /** Returns the calling thread's instance. Outside {@link #runCancellable}, it never throws. */

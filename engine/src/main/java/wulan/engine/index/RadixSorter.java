@@ -1,11 +1,13 @@
 package wulan.engine.index;
 
+import java.util.function.IntConsumer;
 import java.util.Arrays;
 import wulan.api.document.ByteSearch;
 
 /** Sorts by long keys in linear time. */
 public final class RadixSorter {
   private static final int MAX_DIGIT_BITS = 11;
+ private static final int KEYS_PER_STEP = 1 << 16;
 
   private RadixSorter() {}
 
@@ -14,6 +16,11 @@ public final class RadixSorter {
    * It takes one pass for each digit in which they differ.
    */
   public static int[] sortIndexes(long[] keys, int count) {
+    return sortIndexes(keys, count, _ -> {});
+  }
+
+  /** {@code stepListener} regularly receives the number of keys that a pass has visited. */
+  public static int[] sortIndexes(long[] keys, int count, IntConsumer stepListener) {
     long differingBits = 0;
     int[] indexes = new int[count];
     for (int index = 0; index < count; index++) {
@@ -33,11 +40,15 @@ public final class RadixSorter {
         digits[index] = (short) (((keys[index] ^ Long.MIN_VALUE) >>> shift) & mask);
         nextPositions[digits[index] + 1]++;
       }
-      for (int digit = 1; digit <= mask; digit++) {
+      stepListener.accept(count);
+ for (int digit = 1; digit <= mask; digit++) {
         nextPositions[digit] += nextPositions[digit - 1];
       }
-      for (int index : indexes) {
-        sortedIndexes[nextPositions[digits[index]]++] = index;
+      for (int start = 0; start < count; start += KEYS_PER_STEP) {
+        for (int next = start, end = Math.min(count, start + KEYS_PER_STEP); next < end; next++) {
+          sortedIndexes[nextPositions[digits[indexes[next]]]++] = indexes[next];
+        }
+        stepListener.accept(KEYS_PER_STEP);
       }
       int[] previousIndexes = indexes;
       indexes = sortedIndexes;

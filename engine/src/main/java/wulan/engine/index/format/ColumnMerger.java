@@ -1,5 +1,6 @@
 package wulan.engine.index.format;
 
+import wulan.engine.index.Cancellation;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -42,6 +43,7 @@ final class ColumnMerger implements ColumnBuffer.ValueReader {
 
   private TermMerger termMerger = new TermMerger();
   private int termCount;
+ private final Cancellation cancellation = Cancellation.getCurrent();
 
   ColumnMerger(
       List<IndexMerger.Input> inputs,
@@ -105,7 +107,8 @@ final class ColumnMerger implements ColumnBuffer.ValueReader {
     BytesRef term;
     do {
       term = advanceTerm();
-    } while (term != null);
+ cancellation.countSteps(1);
+} while (term != null);
   }
 
   /** Fills {@code buffer} with the live documents that have a value, in their new order. */
@@ -189,7 +192,8 @@ final class ColumnMerger implements ColumnBuffer.ValueReader {
       count += ~docMap[doc] >>> (Integer.SIZE - 1);
       if (count == BATCH_LENGTH) {
         visitor.visitBatch(column, count);
-        count = 0;
+ cancellation.countSteps(count);
+ count = 0;
       }
     }
     visitor.visitBatch(column, count);

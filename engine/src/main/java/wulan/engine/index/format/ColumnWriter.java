@@ -1,5 +1,6 @@
 package wulan.engine.index.format;
 
+import wulan.engine.index.Cancellation;
 import java.io.IOException;
 import java.util.function.IntBinaryOperator;
 import org.apache.lucene.store.IndexOutput;
@@ -46,6 +47,7 @@ final class ColumnWriter {
   private final long maxValue;
   private final int exactWidth;
   private final boolean direct;
+ private final Cancellation cancellation = Cancellation.getCurrent();
 
   ColumnWriter(IndexOutput output, ColumnBuffer buffer, Usage usage) {
     this.output = output;
@@ -148,8 +150,7 @@ final class ColumnWriter {
   }
 
   private IndexLayout.OrderParts writeOrder() throws IOException {
-    int[] ranks = RadixSorter.sortIndexes(firstValues, buffer.docCount);
-    return new IndexLayout.OrderParts(
+    int[] ranks = RadixSorter.sortIndexes(firstValues, buffer.docCount, cancellation::countSteps); return new IndexLayout.OrderParts(
         PackedArray.writeArray(
             output,
             PackedArray.computeWidth(buffer.docs[buffer.docCount - 1]),
@@ -186,6 +187,7 @@ final class ColumnWriter {
         element = scale == null ? value - minValue : scale.computeCode(value);
       }
       writer.addElement(element);
+ cancellation.countSteps(1);
     }
     writer.finishArray();
     return array;
@@ -204,7 +206,8 @@ final class ColumnWriter {
           max = usage == Usage.POINTS ? combinePoints(max, value, Math::max) : Math.max(max, value);
         }
       }
-      bounds[2 * block] = min - minValue;
+      cancellation.countSteps(DocSet.BLOCK_SIZE);
+ bounds[2 * block] = min - minValue;
       bounds[2 * block + 1] = max - minValue;
     }
     return PackedArray.writeArray(output, exactWidth, bounds.length, index -> bounds[index]);

@@ -1,5 +1,7 @@
 package wulan.engine.index.format;
 
+import java.util.Objects;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.Postings;
 
@@ -17,6 +19,10 @@ final class DocRunCache {
 
   DocRunCache(int termCount, long sumDocFreq) {
     table = new DocRuns[2 * (int) Math.min(termCount, sumDocFreq / MIN_DOC_FREQ)];
+  }
+
+  boolean isEmpty() {
+    return Arrays.stream(table).allMatch(Objects::isNull);
   }
 
   /** Returns null if the term is rare or scattered. */

@@ -1,5 +1,7 @@
 package wulan.engine.index.format;
 
+import wulan.engine.index.TermTable;
+import wulan.engine.index.Column;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -132,6 +134,9 @@ final class DocSorter {
     int maxRunCount = rootCount / MIN_RUN_LENGTH;
     List<Candidate> candidates = new ArrayList<>();
     for (String field : fields.subList(0, Math.min(fields.size(), MAX_CANDIDATE_COUNT))) {
+      if (hasMoreTerms(field, maxRunCount)) {
+        continue;
+      }
       Ranks fieldRanks = Ranks.rankKeys(readLowestValues(field));
       double benefit = requireNonNull(shares.get(field)) * estimateExcludedShare(fieldRanks);
       if (fieldRanks.count() <= maxRunCount && benefit >= MIN_BENEFIT) {
@@ -145,6 +150,22 @@ final class DocSorter {
         addKey(candidate.field(), refined);
       }
     }
+  }
+
+  /** Returns whether one input shows that {@code field} has over {@code count} first values. */
+  private boolean hasMoreTerms(String field, int count) throws IOException {
+    for (IndexMerger.Input input : inputs) {
+      Column column = input.index().findColumn(field);
+      TermTable terms = column == null || !column.isSingleValued() ? null : column.getTerms();
+      int maxDoc = input.index().getMaxDoc();
+      if (terms != null && terms.getTermCount() > count && input.rootDocs() == null) {
+        int deletedCount = input.liveDocs() == null ? 0 : maxDoc - input.liveDocs().cardinality();
+        if (terms.getTermCount() - deletedCount > count) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Assumes that filters ask for each value as often as documents have it. */

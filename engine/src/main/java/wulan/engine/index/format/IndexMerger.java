@@ -1,5 +1,6 @@
 package wulan.engine.index.format;
 
+import wulan.engine.index.Cancellation;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -87,7 +88,7 @@ public final class IndexMerger {
   public static int[][] writeIndex(
       List<Input> inputs, OrderGoal goal, IndexOutput output, IORunnable abortCheck)
       throws IOException {
-    return new IndexMerger(inputs, goal, output, abortCheck).writeFields();
+    return Cancellation.runPaced(abortCheck, () -> new IndexMerger(inputs, goal, output, abortCheck).writeFields());
   }
 
   /** Returns about how much heap {@code index} adds to a merge. */

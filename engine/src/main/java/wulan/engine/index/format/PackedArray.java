@@ -1,5 +1,6 @@
 package wulan.engine.index.format;
 
+import wulan.engine.index.Cancellation;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -14,6 +15,8 @@ import wulan.engine.store.file.Section;
  * {@code offset} on. A read takes 8 bytes, which the section's trailer keeps within its bounds.
  */
 record PackedArray(long offset, int width, int length) {
+  private static final int ELEMENTS_PER_CHECK = 1 << 14;
+
   @FunctionalInterface
   interface Elements {
     long getElement(int index) throws IOException;
@@ -56,6 +59,9 @@ record PackedArray(long offset, int width, int length) {
     PackedWriter writer = new PackedWriter(output, width);
     for (int index = 0; index < length && width > 0; index++) {
       writer.addElement(elements.getElement(index));
+      if ((index + 1) % ELEMENTS_PER_CHECK == 0) {
+        Cancellation.getCurrent().checkNow();
+      }
     }
     writer.finishArray();
   }

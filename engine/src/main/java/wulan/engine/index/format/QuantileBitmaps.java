@@ -72,6 +72,13 @@ final class QuantileBitmaps {
     return true;
   }
 
+  /** Builds the bitmaps now if {@code predecessor} has them. */
+  void inheritBitmaps(QuantileBitmaps predecessor) {
+    if (predecessor.bitmaps.get() != null) {
+      bitmaps = new SoftReference<>(buildBitmaps());
+    }
+  }
+
   private void retainRuns(long[][] halves, DocSet docs, int fromRun, int toRun) {
     int fromBucket = findNearestBoundary(fromRun);
     int toBucket = findNearestBoundary(toRun);

@@ -1,5 +1,6 @@
 package wulan.engine.index.format;
 
+import wulan.engine.index.Cancellation;
 import java.lang.ref.SoftReference;
 import java.util.Arrays;
 import java.util.Map;
@@ -26,6 +27,9 @@ final class RangeBitmaps {
     /** The blocks that were read for the range while it had no bitmap. */
     long readBlockCount;
 
+ /** Whether a search has found the bitmap. */
+ boolean isUsed;
+
     volatile @Nullable SoftReference<long[]> words;
   }
 
@@ -44,7 +48,10 @@ final class RangeBitmaps {
     SoftReference<long[]> reference = entry.words;
     long[] words = reference == null ? null : reference.get();
     if (words != null) {
-      return words;
+ if (!entry.isUsed) {
+ entry.isUsed = true;
+}
+ return words;
     } else if (entry.readBlockCount < blockCount) {
       entry.readBlockCount += docs.isSparse() ? docs.listBlocks() : docs.getEnd() - docs.getStart();
       return null;
@@ -58,6 +65,19 @@ final class RangeBitmaps {
     entry.readBlockCount = 0;
     entry.words = new SoftReference<>(words);
     return words;
+  }
+
+  /** Builds the bitmaps of the ranges that have been used since {@code predecessor} got theirs. */
+  void inheritBitmaps(RangeBitmaps predecessor, Column column, int blockCount) {
+    predecessor.entries.forEach(
+        (range, previous) -> {
+          if (previous.isUsed && entries.size() < MAX_BITMAP_COUNT) {
+            Entry entry = new Entry();
+            entry.words = new SoftReference<>(buildBitmap(column, blockCount, range));
+            entries.put(range, entry);
+            Cancellation.getCurrent().checkNow();
+          }
+        });
   }
 
   private static long[] buildBitmap(Column column, int blockCount, Range range) {

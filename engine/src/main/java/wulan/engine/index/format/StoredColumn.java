@@ -90,6 +90,20 @@ final class StoredColumn extends Column {
     terms = parts.terms() == null ? null : new StoredDictionary(section, parts.terms());
   }
 
+  /** See {@link StoredIndex#inheritCaches}. */
+  void inheritCaches(StoredColumn predecessor) {
+    if (predecessor.groupBounds != null) {
+      long[] _ = findGroupBounds();
+    }
+    if (quantiles != null && predecessor.quantiles != null) {
+      quantiles.inheritBitmaps(predecessor.quantiles);
+    }
+    // A range of ordinals has other terms in another segment.
+    if (bitmaps != null && predecessor.bitmaps != null && terms == null) {
+      bitmaps.inheritBitmaps(predecessor.bitmaps, this, DocSet.countBlocks(docs.lastDoc() + 1));
+    }
+  }
+
   @Override
   public int getDocCount() {
     return docs.count();

@@ -1,5 +1,6 @@
 package wulan.engine.index.format;
 
+import org.apache.lucene.index.FieldInfo;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -63,6 +64,26 @@ public final class StoredIndex implements SegmentIndex {
 
   FieldTable getTable() {
     return residentTable != null ? residentTable : requireNonNull(evictableTable).getTable();
+  }
+
+  /**
+   * Builds what searches have built on the heap for {@code predecessor}, an input of this segment's
+   * merge, so that the first searches of this segment need not.
+   */
+  public void inheritCaches(StoredIndex predecessor) {
+    FieldTable table = getTable();
+    FieldTable previous = predecessor.getTable();
+    for (FieldInfo info : table.infos) {
+      int previousNumber = previous.numbers.findNumber(info.name);
+      if (table.values[info.number] instanceof StoredColumn column
+          && previous.values[previousNumber] instanceof StoredColumn previousColumn) {
+        column.inheritCaches(previousColumn);
+      }
+      if (table.terms[info.number] instanceof StoredTerms terms
+          && previous.terms[previousNumber] instanceof StoredTerms previousTerms) {
+        terms.inheritCaches(previousTerms);
+      }
+    }
   }
 
   /** Returns the fields that order the documents, most significant first. */

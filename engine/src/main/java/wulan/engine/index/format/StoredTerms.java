@@ -64,6 +64,25 @@ final class StoredTerms extends FieldTerms {
     return lengths;
   }
 
+  /** See {@link StoredIndex#inheritCaches}. */
+  void inheritCaches(StoredTerms predecessor) {
+    if (runCache != null && predecessor.runCache != null && !predecessor.runCache.isEmpty()) {
+      Cancellation cancellation = Cancellation.getCurrent();
+      visitPrefix(
+          new BytesRef(),
+          postings -> {
+            DocRuns _ = runCache.findRuns(postings);
+            cancellation.countSteps(postings.getDocFreq());
+          });
+    }
+    if (predecessor.signatures != null) {
+      TermSignatures _ = loadSignatures(createTermReader());
+    }
+    if (predecessor.prefixes != null) {
+      prefixes = new SoftReference<>(new TermPrefixes(dictionary));
+    }
+  }
+
   /** Its constructor reads nothing of the terms, which may not be cached yet. */
   static final class Lookup extends TermLookup {
     private final StoredTerms terms;
@@ -128,15 +147,23 @@ final class StoredTerms extends FieldTerms {
 
   @Override
   public List<FuzzyMatcher.Match> findSimilarTerms(FuzzyMatcher matcher) {
+    IntFunction<BytesRef> terms = createTermReader();
+    return matcher.findMatches(loadSignatures(terms), dictionary.getTermCount(), terms);
+  }
+
+  private IntFunction<BytesRef> createTermReader() {
     BytesRefBuilder buffer = new BytesRefBuilder();
-    IntFunction<BytesRef> terms = ordinal -> dictionary.readTerm(ordinal, buffer);
+    return ordinal -> dictionary.readTerm(ordinal, buffer);
+  }
+
+  private TermSignatures loadSignatures(IntFunction<BytesRef> terms) {
     SoftReference<TermSignatures> reference = signatures;
     TermSignatures result = reference == null ? null : reference.get();
     if (result == null) {
       result = TermSignatures.EMPTY.addTerms(dictionary.getTermCount(), terms);
       signatures = new SoftReference<>(result);
     }
-    return matcher.findMatches(result, dictionary.getTermCount(), terms);
+    return result;
   }
 
   @Override

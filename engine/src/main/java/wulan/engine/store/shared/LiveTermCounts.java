@@ -1,5 +1,6 @@
 package wulan.engine.store.shared;
 
+import wulan.engine.index.Cancellation;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,7 +27,7 @@ final class LiveTermCounts {
   /** A tracked term is in at least one in this many documents. */
   private static final int MAX_DOCS_PER_POSTING = 1024;
 
-  private static final int MIN_DOCS_PER_POSTING = 20;
+  static final int MIN_DOCS_PER_POSTING = 20;
 
   /** The documents of one chunk are inverted together, in the processor's cache. */
   private static final int CHUNK_SHIFT = 16;
@@ -66,6 +67,7 @@ final class LiveTermCounts {
     for (int index = 0; index < chunks.length; index++) {
       int firstDoc = index << CHUNK_SHIFT;
       chunks[index] = builder.buildChunk(firstDoc, Math.min(CHUNK_DOC_COUNT, maxDoc - firstDoc));
+ Cancellation.getCurrent().checkNow();
     }
   }
 
@@ -77,12 +79,14 @@ final class LiveTermCounts {
       SharedSegment.Content content, MemoryBudget.Reservation memory) throws IOException {
     int maxDoc = content.index().getMaxDoc();
     List<Postings> terms = new ArrayList<>();
+ Cancellation cancellation = Cancellation.getCurrent();
     for (FieldInfo info : content.index().getFieldInfos()) {
       if (info.hasNorms() && content.index().findTerms(info.name) instanceof FieldTerms field) {
         field.visitPrefix(
             new BytesRef(),
             postings -> {
-              if (postings.getDocFreq() > maxDoc / MAX_DOCS_PER_POSTING
+ cancellation.countSteps(1);
+ if (postings.getDocFreq() > maxDoc / MAX_DOCS_PER_POSTING
                   && postings.getDocFreq() < maxDoc / MIN_DOCS_PER_POSTING) {
                 terms.add(postings);
               }
@@ -125,7 +129,8 @@ final class LiveTermCounts {
     return index;
   }
 
-  private synchronized boolean tryAddCounts(SharedView view, int termIndex, int[] result) {
+  /** Applies a bounded number of the deletions of {@code view}. Returns whether none is left. */
+  synchronized boolean applyDeletions(SharedView view) {
     int viewPosition = view.getDeletions().position();
     int[] log = view.getSegment().deletedDocs.getLog();
     for (int end = Math.min(viewPosition, position + MAX_STEP_COUNT); position < end; position++) {
@@ -137,13 +142,19 @@ final class LiveTermCounts {
         counts[chunk.termIndexes[i] * slotCount + slot]--;
       }
     }
-    if (position < viewPosition || position - viewPosition > MAX_STEP_COUNT) {
+    return position >= viewPosition;
+  }
+
+  private synchronized boolean tryAddCounts(SharedView view, int termIndex, int[] result) {
+    int viewPosition = view.getDeletions().position();
+    if (!applyDeletions(view) || position - viewPosition > MAX_STEP_COUNT) {
       return false;
     }
     for (int slot = 0; slot < slotCount; slot++) {
       result[slot] += counts[termIndex * slotCount + slot];
     }
-    for (int next = viewPosition; next < position; next++) {
+    int[] log = view.getSegment().deletedDocs.getLog();
+ for (int next = viewPosition; next < position; next++) {
       if (hasTerm(log[next], termIndex)) {
         result[(int) view.getSlots().readValue(log[next])]++;
       }

@@ -1,5 +1,7 @@
 package wulan.engine.store.shared;
 
+import org.jspecify.annotations.Nullable;
+import wulan.engine.index.Cancellation;
 import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
@@ -40,7 +42,17 @@ final class SharedFile extends SharedSegment {
   private static final String SECTION = "index";
 
   /** {@code docMaps} has for each input the new doc ID of each of its documents. */
-  record WriteResult(SharedFile file, int[][] docMaps) {}
+  record WriteResult(SharedFile file, int[][] docMaps) {
+    /** Deletes the documents that the {@code input}th has lost between two of its views. */
+    void repeatDeletions(int input, SharedView older, SharedView newer) {
+      int[] log = newer.getSegment().deletedDocs.getLog();
+      for (int position = older.getDeletions().position();
+          position < newer.getDeletions().position();
+          position++) {
+        file.deletedDocs.addDoc(docMaps[input][log[position]]);
+      }
+    }
+  }
 
   private final Section section;
   private final StoredIndex index;
@@ -88,7 +100,7 @@ final class SharedFile extends SharedSegment {
       index = new StoredIndex(section);
       keys = requireNonNull(index.findColumn(MetaFields.SHARED_KEY));
       content = readContent();
-      computeFieldTotals();
+      statistics.prepareCounts(createView());
     } catch (IOException | RuntimeException exception) {
       IOUtils.closeWhileHandlingException(resource);
       throw exception;
@@ -121,8 +133,7 @@ final class SharedFile extends SharedSegment {
       SharedFile file =
           writer.finishFile(new byte[0], _ -> new SharedFile(node, name, failureListener));
       try {
-        abortCheck.run();
-        file.trackTerms();
+        file.trackTerms(abortCheck);
       } catch (IOException | RuntimeException exception) {
         file.releaseReference();
         throw exception;
@@ -158,16 +169,6 @@ final class SharedFile extends SharedSegment {
     return new Content(index, nestedDocs, slotSet);
   }
 
-  /** Computes the totals of the text fields now, so that no search waits for them. */
-  private void computeFieldTotals() throws IOException {
-    long[] totals = new long[2 * SharedFields.SLOT_COUNT];
-    for (FieldInfo info : index.getFieldInfos()) {
-      if (info.hasNorms()) {
-        statistics.addFieldTotals(createView(), info.name, totals);
-      }
-    }
-  }
-
   /** Returns the highest key of {@code slot}, whose documents in one file are all of one shard. */
   @Override
   long getMaxKey(int slot) {
@@ -180,9 +181,33 @@ final class SharedFile extends SharedSegment {
   }
 
   /** See {@link SlotStatistics#trackTerms}. */
-  void trackTerms() throws IOException {
-    statistics.trackTerms(content, termCountMemory);
-    trackingTerms = true;
+  void trackTerms(IORunnable abortCheck) throws IOException {
+    abortCheck.run();
+    Cancellation.runPaced(
+        abortCheck,
+        () -> {
+          statistics.trackTerms(content, termCountMemory);
+          return trackingTerms = true;
+        });
+  }
+
+  /**
+   * Does the one-time work of the first searches. Precedes the file's installation, and follows
+   * most of the deletions that were made while it was written.
+   *
+   * @param predecessor the largest file among its inputs, whose searches it will serve
+   */
+  void prepareSearches(@Nullable SharedFile predecessor, IORunnable abortCheck) throws IOException {
+    Cancellation.runPaced(
+        abortCheck,
+        () -> {
+          if (predecessor != null) {
+            index.inheritCaches(predecessor.index);
+            masks.inheritMasks(predecessor.masks, content);
+          }
+          statistics.prepareCounts(createView());
+          return true;
+        });
   }
 
   StoredIndex getIndex() {

@@ -1,5 +1,6 @@
 package wulan.engine.store.shared;
 
+import wulan.engine.store.file.Pacer;
 import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
@@ -65,12 +66,14 @@ final class SharedImport implements Closeable {
   /**
    * Imports as many of {@code candidates} as one segment of at most {@code maxDocCount} documents
    * can have. A failure affects only those shards. Returns whether any is served now.
-   */
+   *
+   * @param overflowListener is called before the segment is written, if it lacks room for a shard
+ */
   static boolean importShards(
-      SharedWriter writer, List<? extends Candidate> candidates, long maxDocCount) {
-    try (SharedImport batch = new SharedImport(writer, maxDocCount)) {
+      SharedWriter writer, List<? extends Candidate> candidates, long maxDocCount, Runnable overflowListener) { try (SharedImport batch = new SharedImport(writer, maxDocCount)) {
       for (Candidate candidate : candidates) {
         if (!batch.addShard(candidate)) {
+ overflowListener.run();
           break;
         }
       }
@@ -197,10 +200,20 @@ final class SharedImport implements Closeable {
 
   private void writeFile(WorkClass workClass) throws IOException {
     if (!inputs.isEmpty()) {
-      SharedFile file = writer.writeFile(inputs, fileBytes, workClass, this::checkNeeded).file();
-      writer.node().importedDocCount.add(docCount);
-      installImport(List.copyOf(members), file);
-      file.releaseReference();
+      Pacer pacer = writer.createPacer(workClass, this::checkNeeded);
+      SharedFile file = writer.writeFile(inputs, fileBytes, pacer).file();
+      try {
+        for (Member member : members) {
+          state.applyDeferredDeletions(member, file);
+          pacer.paceWork();
+        }
+        file.prepareSearches(null, pacer::paceWork);
+        writer.node().importedDocCount.add(docCount);
+        installImport(List.copyOf(members), file);
+        pacer.chargeBytes(file.getSizeBytes());
+      } finally {
+        file.releaseReference();
+      }
     }
   }
 

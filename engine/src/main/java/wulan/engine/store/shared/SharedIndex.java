@@ -459,8 +459,7 @@ public final class SharedIndex {
   private boolean runSmallImport(SharedWriter writer) {
     boolean hasImported =
         SharedImport.importShards(
-            writer, listSmallImports(writer.state()), planner.getMaxSmallDocCount());
-    scheduleSmallMerge(writer.state());
+            writer, listSmallImports(writer.state()), planner.getMaxSmallDocCount(), () -> {}); scheduleSmallMerge(writer.state());
     return hasImported;
   }
 
@@ -496,14 +495,29 @@ public final class SharedIndex {
     scheduleTask(node.largeTaskPool, largeTaskScheduled, target, this::runLargeTask);
   }
 
+  /** If the shards need several segments, another thread imports the next one meanwhile. */
+  private boolean runLargeImport(SharedWriter writer) {
+    return SharedImport.importShards(
+        writer,
+        listDueShards(writer.state()).stream().filter(shard -> !shard.returning).toList(),
+        Integer.MAX_VALUE,
+        () -> {
+          if (node.hasSeveralProcessors) {
+            scheduleTask(
+                node.smallImportPool,
+                node.secondImportScheduled,
+                writer.state(),
+                this::runLargeImport);
+          }
+        });
+  }
+
   /** Purges, imports and large merges run one at a time on a node. Returns whether one has run. */
   private boolean runLargeTask(SharedWriter writer) throws IOException {
     if (writer.state().purgeMember(node.getTick())) {
       return true;
     }
-    List<LocalShard> candidates =
-        listDueShards(writer.state()).stream().filter(shard -> !shard.returning).toList();
-    if (SharedImport.importShards(writer, candidates, Integer.MAX_VALUE)) {
+    if (runLargeImport(writer)) {
       return true;
     }
     if (!node.isRestoring() && writer.trackRestoredTerms()) {

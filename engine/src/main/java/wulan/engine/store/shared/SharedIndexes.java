@@ -1,5 +1,6 @@
 package wulan.engine.store.shared;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -83,6 +84,11 @@ public final class SharedIndexes implements Closeable {
   final ExecutorService smallMergePool;
   final ExecutorService smallImportPool;
   final ExecutorService largeTaskPool;
+
+  final boolean hasSeveralProcessors = Runtime.getRuntime().availableProcessors() > 1;
+
+  /** Whether a large import runs beside that of {@link #largeTaskPool}. The heap allows one. */
+  final AtomicBoolean secondImportScheduled = new AtomicBoolean();
 
   volatile @Nullable Exception lastFailure;
 

@@ -365,6 +365,22 @@ final class SharedState {
     return member != null && isOpen();
   }
 
+  /**
+   * Applies the deferred deletions of the importing {@code member} to {@code file}, which is not yet
+   * installed. That can take long, so it does not hold the monitor meanwhile.
+   */
+  void applyDeferredDeletions(Member member, SharedFile file) {
+    List<Long> keys;
+    synchronized (this) {
+      keys = requireNonNull(member.deferredDeletions);
+      member.deferredDeletions = new ArrayList<>();
+    }
+    keys.removeIf(key -> file.deleteKey(member.slot, key));
+    synchronized (this) {
+      requireNonNull(member.deferredDeletions).addAll(keys);
+    }
+  }
+
   /** Serves {@code imported}, with {@code file} if the segments lacked any of their documents. */
   synchronized void installImport(List<Member> imported, @Nullable SharedFile file) {
     runChange(
@@ -428,6 +444,11 @@ final class SharedState {
     return inputs;
   }
 
+  /** Returns the current view of the segment of {@code view}, which the caller retains. */
+  synchronized SharedView updateView(SharedView view) throws IOException {
+    return view.getSegment().createView();
+  }
+
   /** Replaces {@code inputs} with their merge, and repeats in it the deletions made meanwhile. */
   synchronized void installMerge(List<SharedView> inputs, SharedFile.WriteResult result) {
     runChange(
@@ -435,12 +456,7 @@ final class SharedState {
           int index = segments.size();
           for (int input = 0; input < inputs.size(); input++) {
             SharedSegment segment = inputs.get(input).getSegment();
-            int[] log = segment.deletedDocs.getLog();
-            for (int position = inputs.get(input).getDeletions().position();
-                position < segment.deletedDocs.getPosition();
-                position++) {
-              result.file().deletedDocs.addDoc(result.docMaps()[input][log[position]]);
-            }
+            result.repeatDeletions(input, inputs.get(input), segment.createView());
             index = Math.min(index, segments.indexOf(segment));
             removeSegment(segment);
           }

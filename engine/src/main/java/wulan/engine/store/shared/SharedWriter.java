@@ -1,5 +1,7 @@
 package wulan.engine.store.shared;
 
+import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
 import wulan.engine.index.SegmentIndex;
 import wulan.engine.index.format.FilterGuess;
 import java.util.Comparator;
@@ -33,14 +35,21 @@ record SharedWriter(
       return false;
     }
     try {
+      Pacer pacer = createPacer(workClass, () -> {});
       SharedFile.WriteResult result =
           writeFile(
               views.stream().map(SharedView::toMergeInput).toList(),
               views.stream().mapToLong(SharedMergePlanner::getFileBytes).sum(),
-              workClass,
-              () -> {});
+              pacer);
       try {
-        state.installMerge(views, result);
+        List<SharedView> laterViews = new ArrayList<>();
+        for (int input = 0; input < views.size(); input++) {
+          laterViews.add(state.updateView(views.get(input)));
+          result.repeatDeletions(input, views.get(input), laterViews.getLast());
+        }
+        result.file().prepareSearches(findLargestFile(views), pacer::paceWork);
+        state.installMerge(laterViews, result);
+        pacer.chargeBytes(result.file().getSizeBytes());
       } finally {
         result.file().releaseReference();
       }
@@ -50,14 +59,20 @@ record SharedWriter(
     }
   }
 
+  private static @Nullable SharedFile findLargestFile(List<SharedView> views) {
+    return views.stream()
+        .filter(view -> view.getSegment() instanceof SharedFile)
+        .max(Comparator.comparingInt(SharedView::getMaxDoc))
+        .map(view -> (SharedFile) view.getSegment())
+        .orElse(null);
+  }
+
   /** Tracks the terms of one restored file that serves. Returns false if there is none. */
   boolean trackRestoredTerms() throws IOException {
     try (SharedSnapshot snapshot = state.getServedCount() == 0 ? null : state.acquireSnapshot()) {
       for (SharedView view : snapshot == null ? List.<SharedView>of() : snapshot.getViews()) {
         if (view.getSegment() instanceof SharedFile file && !file.isTrackingTerms()) {
-          Pacer pacer = new Pacer(node.getBudget(), () -> WorkClass.MERGE, state::ensureOpen);
-          file.trackTerms();
-          pacer.paceWork();
+          file.trackTerms(createPacer(WorkClass.MERGE, () -> {})::paceWork);
           return true;
         }
       }
@@ -65,32 +80,28 @@ record SharedWriter(
     }
   }
 
-  /** The caller holds the first reference to the file. */
-  SharedFile.WriteResult writeFile(
-      List<IndexMerger.Input> inputs,
-      long estimatedBytes,
-      WorkClass workClass,
-      IORunnable abortCheck)
+  /** Returns a pacer for the calling thread, which also stops the task if the index is dropped. */
+  Pacer createPacer(WorkClass workClass, IORunnable abortCheck) {
+    return new Pacer(
+        node.getBudget(),
+        () -> escalateClass(workClass),
+        () -> {
+          state.ensureOpen();
+          abortCheck.run();
+        });
+  }
+
+  /** The caller holds the first reference to the file, and charges its bytes after installing it. */
+  SharedFile.WriteResult writeFile(List<IndexMerger.Input> inputs, long estimatedBytes, Pacer pacer)
       throws IOException {
     node.prepareDirectory(estimatedBytes);
-    Pacer pacer =
-        new Pacer(
-            node.getBudget(),
-            () -> escalateClass(workClass),
-            () -> {
-              state.ensureOpen();
-              abortCheck.run();
-            });
-    SharedFile.WriteResult result =
-        SharedFile.writeFile(
-            node,
-            SharedFileNames.createName(index),
-            inputs,
-            selectOrder(inputs),
-            pacer::paceWork,
-            state::reportFailure);
-    pacer.chargeBytes(result.file().getSizeBytes());
-    return result;
+    return SharedFile.writeFile(
+        node,
+        SharedFileNames.createName(index),
+        inputs,
+        selectOrder(inputs),
+        pacer::paceWork,
+        state::reportFailure);
   }
 
   /** Until searches have shown their filters, a guessed order serves them better than none. */

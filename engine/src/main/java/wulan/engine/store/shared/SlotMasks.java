@@ -1,5 +1,6 @@
 package wulan.engine.store.shared;
 
+import wulan.engine.index.Cancellation;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -37,6 +38,14 @@ final class SlotMasks {
     Mask mask = new Mask(content, excludedSlots, computeWords(content, excludedSlots));
     masks = Stream.concat(Stream.of(mask), known.stream()).limit(MAX_MASK_COUNT).toList();
     return mask.words;
+  }
+
+  /** Computes the masks of {@code content} that {@code predecessor} has. */
+  void inheritMasks(SlotMasks predecessor, SharedSegment.Content content) {
+    for (Mask mask : predecessor.masks.reversed()) {
+      long[] _ = findOtherDocs(content, mask.excludedSlots);
+      Cancellation.getCurrent().checkNow();
+    }
   }
 
   private static long[] computeWords(SharedSegment.Content content, BitSet excludedSlots) {

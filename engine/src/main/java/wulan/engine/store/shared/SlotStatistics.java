@@ -1,5 +1,9 @@
 package wulan.engine.store.shared;
 
+import wulan.engine.index.SegmentIndex;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.index.FieldInfo;
+import wulan.engine.index.Cancellation;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -73,6 +77,36 @@ final class SlotStatistics {
       throws IOException {
     if (content.index().getMaxDoc() >= MIN_TRACKED_DOC_COUNT) {
       trackedTerms = new SoftReference<>(LiveTermCounts.countTerms(content, memory));
+    }
+  }
+
+  /**
+   * Does the counting that the first searches of {@code view} would: the totals of the text fields,
+   * and in a large file the tracked terms and the more frequent ones.
+   */
+  void prepareCounts(SharedView view) throws IOException {
+    Cancellation cancellation = Cancellation.getCurrent();
+    LiveTermCounts tracked = trackedTerms.get();
+    while (tracked != null && !tracked.applyDeletions(view)) {
+      cancellation.checkNow();
+    }
+    SegmentIndex index = view.getContent().index();
+    int[] counts = new int[SharedFields.SLOT_COUNT];
+    int minDocFreq = view.getMaxDoc() / LiveTermCounts.MIN_DOCS_PER_POSTING;
+    for (FieldInfo info : index.getFieldInfos()) {
+      if (info.hasNorms() && index.findTerms(info.name) instanceof FieldTerms terms) {
+        addFieldTotals(view, info.name, new long[2 * SharedFields.SLOT_COUNT]);
+        if (tracked != null) {
+          terms.visitPrefix(
+              new BytesRef(),
+              postings -> {
+                if (postings.getDocFreq() >= minDocFreq) {
+                  addDocFreqs(view, postings, counts);
+                }
+                cancellation.countSteps(postings.getDocFreq());
+              });
+        }
+      }
     }
   }
 
