@@ -1,12 +1,13 @@
 package wulan.engine.index;
 
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.apache.lucene.util.IORunnable;
-import java.io.IOException;
 
 /**
- * Stops a search, or paces a merge, from inside its loops. A loop reports its work with {@link #countSteps}, which
- * regularly runs the search's check, and the check throws once the result is no longer needed.
+ * Stops a search, or paces a merge, from inside its loops. A loop reports its work with {@link
+ * #countSteps}, which regularly runs the search's check, and the check throws once the result is no
+ * longer needed.
  *
  * <p>The instance is bound to the searching thread, so the iterators that Lucene's queries open on
  * a shared {@link SegmentReader} find it too. Used by one thread.

@@ -1,13 +1,13 @@
 package wulan.engine.index;
 
-import java.util.function.IntConsumer;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 import wulan.api.document.ByteSearch;
 
 /** Sorts by long keys in linear time. */
 public final class RadixSorter {
   private static final int MAX_DIGIT_BITS = 11;
- private static final int KEYS_PER_STEP = 1 << 16;
+  private static final int KEYS_PER_STEP = 1 << 16;
 
   private RadixSorter() {}
 
@@ -41,7 +41,7 @@ public final class RadixSorter {
         nextPositions[digits[index] + 1]++;
       }
       stepListener.accept(count);
- for (int digit = 1; digit <= mask; digit++) {
+      for (int digit = 1; digit <= mask; digit++) {
         nextPositions[digit] += nextPositions[digit - 1];
       }
       for (int start = 0; start < count; start += KEYS_PER_STEP) {

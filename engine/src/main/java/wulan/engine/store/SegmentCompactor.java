@@ -338,7 +338,8 @@ final class SegmentCompactor {
     }
   }
 
-  private FlushedFiles flushCheckpoint(Checkpoint checkpoint, List<Segment> unavailable, Goal goal, IORunnable abortCheck)
+  private FlushedFiles flushCheckpoint(
+      Checkpoint checkpoint, List<Segment> unavailable, Goal goal, IORunnable abortCheck)
       throws IOException {
     List<SegmentView> views = checkpoint.views();
     int firstTail = checkpoint.listDiskViews().size();
@@ -353,7 +354,8 @@ final class SegmentCompactor {
       start--;
     }
     start = Math.min(firstTail, start + planner.selectFlushStart(views.subList(start, end), goal));
-    try (MergeResult result = mergeRange(checkpoint, new Range(start, end), LossPolicy.NONE, abortCheck, null)) {
+    try (MergeResult result =
+        mergeRange(checkpoint, new Range(start, end), LossPolicy.NONE, abortCheck, null)) {
       return describeFiles(checkpoint, start, result);
     } catch (CorruptRecordException | ReadFailedException _) {
       try (MergeResult result =

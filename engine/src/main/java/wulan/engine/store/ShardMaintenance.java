@@ -28,7 +28,9 @@ final class ShardMaintenance {
   private static final int READ_RETRY_TICK_COUNT = 4;
   static final int SEARCH_IDLE_TICK_COUNT = 20;
 
-  /** Searches depend on flushes and the merges of new segments, which count as short for so long. */
+  /**
+   * Searches depend on flushes and the merges of new segments, which count as short for so long.
+   */
   private static final int SHORT_TASK_TICK_COUNT = 2;
 
   /** Garbage is urgent once its part above the limit is more than the free space over this. */
@@ -206,8 +208,8 @@ final class ShardMaintenance {
   }
 
   /**
-   * Returns the pacer of a background flush or a commit, on its thread. It becomes urgent once it is
-   * no longer short, another thread waits for it, or the tails exceed their budget.
+   * Returns the pacer of a background flush or a commit, on its thread. It becomes urgent once it
+   * is no longer short, another thread waits for it, or the tails exceed their budget.
    */
   Pacer createFlushPacer() {
     long shortUntilTick = node.getTick() + SHORT_TASK_TICK_COUNT;
@@ -350,7 +352,8 @@ final class ShardMaintenance {
   private void runFlush(long scheduledBytes) {
     try {
       // A smaller tail means that a commit or a writer has flushed meanwhile.
-      compactor.flushTail(getGoal(), () -> usage.getActiveBytes() >= scheduledBytes, createFlushPacer()::paceWork);
+      compactor.flushTail(
+          getGoal(), () -> usage.getActiveBytes() >= scheduledBytes, createFlushPacer()::paceWork);
       scheduleMerge();
     } catch (IOException exception) {
       flushRetryTick = node.getTick() + FLUSH_RETRY_TICK_COUNT;

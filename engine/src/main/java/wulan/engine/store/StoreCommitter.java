@@ -113,7 +113,9 @@ final class StoreCommitter {
   /** Flushes, and commits if {@code condition} holds and no catch-up runs. Returns whether so. */
   private boolean commitIf(Predicate<Checkpoint> condition, Supplier<byte[]> metadata)
       throws IOException {
-    try (FlushedFiles flushed = compactor.flushFiles(maintenance.getGoal(), true, maintenance.createFlushPacer()::paceWork)) {
+    try (FlushedFiles flushed =
+        compactor.flushFiles(
+            maintenance.getGoal(), true, maintenance.createFlushPacer()::paceWork)) {
       Checkpoint checkpoint = flushed.checkpoint();
       if (checkpoint.catchingUp() || !condition.test(checkpoint)) {
         return false;

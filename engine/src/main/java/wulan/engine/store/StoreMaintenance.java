@@ -92,7 +92,8 @@ final class StoreMaintenance implements Closeable {
         Duration.ofMillis(TICK_MILLIS),
         () -> {
           tick++;
-          maxSegmentCount = shards.stream().mapToInt(ShardMaintenance::getSegmentCount).max().orElse(0);
+          maxSegmentCount =
+              shards.stream().mapToInt(ShardMaintenance::getSegmentCount).max().orElse(0);
           excessGarbageBytes =
               shards.stream().mapToLong(shard -> shard.computeExcessGarbageBytes()).sum();
           shards.forEach(ShardMaintenance::handleTick);

@@ -3,7 +3,6 @@ package wulan.replication.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import wulan.runtime.Nanos;

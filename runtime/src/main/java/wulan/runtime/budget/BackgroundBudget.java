@@ -1,11 +1,12 @@
 package wulan.runtime.budget;
 
-import wulan.runtime.RunQueueClock;
 import java.util.function.LongSupplier;
+import wulan.runtime.RunQueueClock;
 
 /**
  * The bytes and the CPU time that all background work of a node shares. A limit applies only while
- * the node serves the requests that it protects. Thread-safe. See journal/decisions/background-budget.md.
+ * the node serves the requests that it protects. Thread-safe. See
+ * journal/decisions/background-budget.md.
  *
  * <p>The charge for CPU time depends on how long the work has waited for a processor, which shows
  * whether other threads need it, also those of other processes. So work on idle processors gets

@@ -1,6 +1,5 @@
 package wulan.runtime.budget;
 
-import wulan.runtime.RunQueueClock;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -8,6 +7,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import wulan.runtime.Nanos;
+import wulan.runtime.RunQueueClock;
 import wulan.runtime.budget.BackgroundBudget.Traffic;
 
 /** The shares of classes that always have work, in virtual time. */

@@ -1,6 +1,5 @@
 package wulan.engine.index.format;
 
-import wulan.engine.index.Cancellation;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -13,6 +12,7 @@ import org.apache.lucene.util.BytesRefIterator;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IOFunction;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.index.Cancellation;
 import wulan.engine.index.Column;
 import wulan.engine.index.SegmentIndex;
 import wulan.engine.index.TermTable;
@@ -43,7 +43,7 @@ final class ColumnMerger implements ColumnBuffer.ValueReader {
 
   private TermMerger termMerger = new TermMerger();
   private int termCount;
- private final Cancellation cancellation = Cancellation.getCurrent();
+  private final Cancellation cancellation = Cancellation.getCurrent();
 
   ColumnMerger(
       List<IndexMerger.Input> inputs,
@@ -107,8 +107,8 @@ final class ColumnMerger implements ColumnBuffer.ValueReader {
     BytesRef term;
     do {
       term = advanceTerm();
- cancellation.countSteps(1);
-} while (term != null);
+      cancellation.countSteps(1);
+    } while (term != null);
   }
 
   /** Fills {@code buffer} with the live documents that have a value, in their new order. */
@@ -192,8 +192,8 @@ final class ColumnMerger implements ColumnBuffer.ValueReader {
       count += ~docMap[doc] >>> (Integer.SIZE - 1);
       if (count == BATCH_LENGTH) {
         visitor.visitBatch(column, count);
- cancellation.countSteps(count);
- count = 0;
+        cancellation.countSteps(count);
+        count = 0;
       }
     }
     visitor.visitBatch(column, count);

@@ -1,10 +1,10 @@
 package wulan.engine.index.format;
 
-import wulan.engine.index.Cancellation;
 import java.io.IOException;
 import java.util.function.IntBinaryOperator;
 import org.apache.lucene.store.IndexOutput;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.index.Cancellation;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.RadixSorter;
 import wulan.engine.index.ValueOrder;
@@ -47,7 +47,7 @@ final class ColumnWriter {
   private final long maxValue;
   private final int exactWidth;
   private final boolean direct;
- private final Cancellation cancellation = Cancellation.getCurrent();
+  private final Cancellation cancellation = Cancellation.getCurrent();
 
   ColumnWriter(IndexOutput output, ColumnBuffer buffer, Usage usage) {
     this.output = output;
@@ -150,7 +150,8 @@ final class ColumnWriter {
   }
 
   private IndexLayout.OrderParts writeOrder() throws IOException {
-    int[] ranks = RadixSorter.sortIndexes(firstValues, buffer.docCount, cancellation::countSteps); return new IndexLayout.OrderParts(
+    int[] ranks = RadixSorter.sortIndexes(firstValues, buffer.docCount, cancellation::countSteps);
+    return new IndexLayout.OrderParts(
         PackedArray.writeArray(
             output,
             PackedArray.computeWidth(buffer.docs[buffer.docCount - 1]),
@@ -187,7 +188,7 @@ final class ColumnWriter {
         element = scale == null ? value - minValue : scale.computeCode(value);
       }
       writer.addElement(element);
- cancellation.countSteps(1);
+      cancellation.countSteps(1);
     }
     writer.finishArray();
     return array;
@@ -207,7 +208,7 @@ final class ColumnWriter {
         }
       }
       cancellation.countSteps(DocSet.BLOCK_SIZE);
- bounds[2 * block] = min - minValue;
+      bounds[2 * block] = min - minValue;
       bounds[2 * block + 1] = max - minValue;
     }
     return PackedArray.writeArray(output, exactWidth, bounds.length, index -> bounds[index]);

@@ -1,7 +1,7 @@
 package wulan.engine.index.format;
 
-import java.util.Objects;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.Postings;
 

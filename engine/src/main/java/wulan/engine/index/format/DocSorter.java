@@ -1,7 +1,5 @@
 package wulan.engine.index.format;
 
-import wulan.engine.index.TermTable;
-import wulan.engine.index.Column;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -19,9 +17,11 @@ import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IORunnable;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.index.Column;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.SegmentIndex;
 import wulan.engine.index.SegmentReader;
+import wulan.engine.index.TermTable;
 
 /**
  * Orders the documents of a merge so that the matches of common filters lie in few blocks.

@@ -1,6 +1,5 @@
 package wulan.engine.index.format;
 
-import wulan.engine.index.Cancellation;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,6 +17,7 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IORunnable;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.index.Cancellation;
 import wulan.engine.index.Column;
 import wulan.engine.index.FieldInfoFactory;
 import wulan.engine.index.Impacts;
@@ -88,7 +88,8 @@ public final class IndexMerger {
   public static int[][] writeIndex(
       List<Input> inputs, OrderGoal goal, IndexOutput output, IORunnable abortCheck)
       throws IOException {
-    return Cancellation.runPaced(abortCheck, () -> new IndexMerger(inputs, goal, output, abortCheck).writeFields());
+    return Cancellation.runPaced(
+        abortCheck, () -> new IndexMerger(inputs, goal, output, abortCheck).writeFields());
   }
 
   /** Returns about how much heap {@code index} adds to a merge. */

@@ -1,12 +1,12 @@
 package wulan.engine.index.format;
 
-import wulan.engine.index.Cancellation;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.store.IndexOutput;
+import wulan.engine.index.Cancellation;
 import wulan.engine.index.Prefetcher;
 import wulan.engine.store.file.Section;
 

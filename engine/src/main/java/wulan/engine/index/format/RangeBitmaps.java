@@ -1,11 +1,11 @@
 package wulan.engine.index.format;
 
-import wulan.engine.index.Cancellation;
 import java.lang.ref.SoftReference;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.index.Cancellation;
 import wulan.engine.index.Column;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.Workspace;
@@ -27,8 +27,8 @@ final class RangeBitmaps {
     /** The blocks that were read for the range while it had no bitmap. */
     long readBlockCount;
 
- /** Whether a search has found the bitmap. */
- boolean isUsed;
+    /** Whether a search has found the bitmap. */
+    boolean isUsed;
 
     volatile @Nullable SoftReference<long[]> words;
   }
@@ -48,10 +48,10 @@ final class RangeBitmaps {
     SoftReference<long[]> reference = entry.words;
     long[] words = reference == null ? null : reference.get();
     if (words != null) {
- if (!entry.isUsed) {
- entry.isUsed = true;
-}
- return words;
+      if (!entry.isUsed) {
+        entry.isUsed = true;
+      }
+      return words;
     } else if (entry.readBlockCount < blockCount) {
       entry.readBlockCount += docs.isSparse() ? docs.listBlocks() : docs.getEnd() - docs.getStart();
       return null;

@@ -13,7 +13,8 @@ record Ranks(int[] values, int count) {
     int[] values = new int[keys.length];
     int count = 0;
     long previous = 0;
-    for (int index : RadixSorter.sortIndexes(keys, keys.length, Cancellation.getCurrent()::countSteps)) {
+    for (int index :
+        RadixSorter.sortIndexes(keys, keys.length, Cancellation.getCurrent()::countSteps)) {
       count += count == 0 || keys[index] != previous ? 1 : 0;
       previous = keys[index];
       values[index] = count - 1;

@@ -1,6 +1,5 @@
 package wulan.engine.store.file;
 
-import wulan.runtime.RunQueueClock;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -8,12 +7,16 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.apache.lucene.util.IORunnable;
 import wulan.runtime.Nanos;
+import wulan.runtime.RunQueueClock;
 import wulan.runtime.budget.BackgroundBudget;
 import wulan.runtime.budget.WorkClass;
 
 /**
  * Charges the CPU time and the bytes of one background task to the node's {@link BackgroundBudget},
- * and blocks the task while its class has a debt. So a task that holds a lock that a write, a flush or a search needs must become urgent when one of those waits. Beside searches, the task also leaves its processor after each millisecond, so that a thread in the run queue gets it. Used only by the thread that has created it.
+ * and blocks the task while its class has a debt. So a task that holds a lock that a write, a flush
+ * or a search needs must become urgent when one of those waits. Beside searches, the task also
+ * leaves its processor after each millisecond, so that a thread in the run queue gets it. Used only
+ * by the thread that has created it.
  */
 public final class Pacer {
   /** The CPU clock takes a system call, so it is read only this often. */

@@ -1,6 +1,5 @@
 package wulan.engine.store.shared;
 
-import wulan.engine.index.Cancellation;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,6 +9,7 @@ import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.index.Cancellation;
 import wulan.engine.index.FieldTerms;
 import wulan.engine.index.Postings;
 import wulan.runtime.memory.MemoryBudget;
@@ -67,7 +67,7 @@ final class LiveTermCounts {
     for (int index = 0; index < chunks.length; index++) {
       int firstDoc = index << CHUNK_SHIFT;
       chunks[index] = builder.buildChunk(firstDoc, Math.min(CHUNK_DOC_COUNT, maxDoc - firstDoc));
- Cancellation.getCurrent().checkNow();
+      Cancellation.getCurrent().checkNow();
     }
   }
 
@@ -79,14 +79,14 @@ final class LiveTermCounts {
       SharedSegment.Content content, MemoryBudget.Reservation memory) throws IOException {
     int maxDoc = content.index().getMaxDoc();
     List<Postings> terms = new ArrayList<>();
- Cancellation cancellation = Cancellation.getCurrent();
+    Cancellation cancellation = Cancellation.getCurrent();
     for (FieldInfo info : content.index().getFieldInfos()) {
       if (info.hasNorms() && content.index().findTerms(info.name) instanceof FieldTerms field) {
         field.visitPrefix(
             new BytesRef(),
             postings -> {
- cancellation.countSteps(1);
- if (postings.getDocFreq() > maxDoc / MAX_DOCS_PER_POSTING
+              cancellation.countSteps(1);
+              if (postings.getDocFreq() > maxDoc / MAX_DOCS_PER_POSTING
                   && postings.getDocFreq() < maxDoc / MIN_DOCS_PER_POSTING) {
                 terms.add(postings);
               }
@@ -154,7 +154,7 @@ final class LiveTermCounts {
       result[slot] += counts[termIndex * slotCount + slot];
     }
     int[] log = view.getSegment().deletedDocs.getLog();
- for (int next = viewPosition; next < position; next++) {
+    for (int next = viewPosition; next < position; next++) {
       if (hasTerm(log[next], termIndex)) {
         result[(int) view.getSlots().readValue(log[next])]++;
       }

@@ -16,6 +16,11 @@ final class RetryDelay {
     return tick >= retryTick;
   }
 
+  synchronized void resetDelay() {
+    factor = 0;
+    retryTick = 0;
+  }
+
   synchronized void recordFailure(long tick) {
     boolean isRepeated = factor > 0 && tick - retryTick < (long) MAX_FACTOR * firstTickCount;
     factor = isRepeated ? Math.min(MAX_FACTOR, 2 * factor) : 1;

@@ -1,7 +1,5 @@
 package wulan.engine.store.shared;
 
-import org.jspecify.annotations.Nullable;
-import wulan.engine.index.Cancellation;
 import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
@@ -11,11 +9,12 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+import wulan.engine.index.Cancellation;
 import wulan.engine.index.Column;
 import wulan.engine.index.format.IndexMerger;
 import wulan.engine.index.format.OrderGoal;

@@ -1,6 +1,5 @@
 package wulan.engine.store.shared;
 
-import wulan.engine.store.file.Pacer;
 import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
@@ -12,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.engine.index.format.IndexMerger;
+import wulan.engine.store.file.Pacer;
 import wulan.engine.store.segment.IncompleteDocuments;
 import wulan.engine.store.segment.SegmentList;
 import wulan.engine.store.segment.SegmentView;
@@ -68,12 +68,16 @@ final class SharedImport implements Closeable {
    * can have. A failure affects only those shards. Returns whether any is served now.
    *
    * @param overflowListener is called before the segment is written, if it lacks room for a shard
- */
+   */
   static boolean importShards(
-      SharedWriter writer, List<? extends Candidate> candidates, long maxDocCount, Runnable overflowListener) { try (SharedImport batch = new SharedImport(writer, maxDocCount)) {
+      SharedWriter writer,
+      List<? extends Candidate> candidates,
+      long maxDocCount,
+      Runnable overflowListener) {
+    try (SharedImport batch = new SharedImport(writer, maxDocCount)) {
       for (Candidate candidate : candidates) {
         if (!batch.addShard(candidate)) {
- overflowListener.run();
+          overflowListener.run();
           break;
         }
       }

@@ -1,6 +1,5 @@
 package wulan.engine.store.shared;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import org.apache.lucene.util.IOFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -200,8 +200,8 @@ public final class SharedIndex {
       }
     }
     if (feeds.size() > 1) {
- endSpeculation();
-}
+      endSpeculation();
+    }
     // While the index is built, its writes cost without a gain, which must not drop it.
     if (feeds.size() > 1 && (state == null || feeds.stream().anyMatch(ShardFeed::isMember))) {
       policy.recordSearch(feeds.size());
@@ -406,6 +406,7 @@ public final class SharedIndex {
       if (isSpeculative()) {
         // The first searches must not wait for a delay that they have not caused.
         loadDetector.recordResumedLoad();
+        shardsByFeed.values().forEach(shard -> shard.importDelay.resetDelay());
       } else {
         buildDelay.recordFailure(node.getTick());
       }
@@ -459,7 +460,8 @@ public final class SharedIndex {
   private boolean runSmallImport(SharedWriter writer) {
     boolean hasImported =
         SharedImport.importShards(
-            writer, listSmallImports(writer.state()), planner.getMaxSmallDocCount(), () -> {}); scheduleSmallMerge(writer.state());
+            writer, listSmallImports(writer.state()), planner.getMaxSmallDocCount(), () -> {});
+    scheduleSmallMerge(writer.state());
     return hasImported;
   }
 
@@ -554,7 +556,10 @@ public final class SharedIndex {
         () -> {
           boolean repeats = false;
           try {
-            repeats = task.apply(new SharedWriter(node, uuid, target, this::createOrderGoal, this::isSpeculative));
+            repeats =
+                task.apply(
+                    new SharedWriter(
+                        node, uuid, target, this::createOrderGoal, this::isSpeculative));
           } catch (IOException | RuntimeException exception) {
             target.reportFailure(exception);
           } finally {

@@ -366,8 +366,8 @@ final class SharedState {
   }
 
   /**
-   * Applies the deferred deletions of the importing {@code member} to {@code file}, which is not yet
-   * installed. That can take long, so it does not hold the monitor meanwhile.
+   * Applies the deferred deletions of the importing {@code member} to {@code file}, which is not
+   * yet installed. That can take long, so it does not hold the monitor meanwhile.
    */
   void applyDeferredDeletions(Member member, SharedFile file) {
     List<Long> keys;

@@ -1,16 +1,16 @@
 package wulan.engine.store.shared;
 
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
-import wulan.engine.index.SegmentIndex;
-import wulan.engine.index.format.FilterGuess;
-import java.util.Comparator;
-import java.util.function.BooleanSupplier;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.apache.lucene.util.IOFunction;
 import org.apache.lucene.util.IORunnable;
+import org.jspecify.annotations.Nullable;
+import wulan.engine.index.SegmentIndex;
+import wulan.engine.index.format.FilterGuess;
 import wulan.engine.index.format.IndexMerger;
 import wulan.engine.index.format.OrderGoal;
 import wulan.engine.store.file.Pacer;
@@ -19,7 +19,11 @@ import wulan.runtime.budget.WorkClass;
 
 /** Writes the files of one {@link SharedState}. Thread-safe; every method blocks. */
 record SharedWriter(
-    SharedIndexes node, IndexUuid index, SharedState state, Supplier<OrderGoal> orderSupplier, BooleanSupplier isSpeculative) {
+    SharedIndexes node,
+    IndexUuid index,
+    SharedState state,
+    Supplier<OrderGoal> orderSupplier,
+    BooleanSupplier isSpeculative) {
   /** A state with more segments shows that its merges have fallen behind the writes. */
   private static final int MAX_SEGMENT_COUNT = 24;
 
@@ -91,7 +95,9 @@ record SharedWriter(
         });
   }
 
-  /** The caller holds the first reference to the file, and charges its bytes after installing it. */
+  /**
+   * The caller holds the first reference to the file, and charges its bytes after installing it.
+   */
   SharedFile.WriteResult writeFile(List<IndexMerger.Input> inputs, long estimatedBytes, Pacer pacer)
       throws IOException {
     node.prepareDirectory(estimatedBytes);

@@ -1,11 +1,11 @@
 package wulan.engine.store.shared;
 
-import wulan.engine.index.Cancellation;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.index.Cancellation;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.Workspace;
 import wulan.engine.index.format.StoredIndex;

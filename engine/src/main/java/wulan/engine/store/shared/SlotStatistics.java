@@ -1,9 +1,5 @@
 package wulan.engine.store.shared;
 
-import wulan.engine.index.SegmentIndex;
-import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.index.FieldInfo;
-import wulan.engine.index.Cancellation;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -12,10 +8,14 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.apache.lucene.index.FieldInfo;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.index.Cancellation;
 import wulan.engine.index.Column;
 import wulan.engine.index.FieldTerms;
 import wulan.engine.index.Postings;
+import wulan.engine.index.SegmentIndex;
 import wulan.engine.index.Workspace;
 import wulan.runtime.memory.MemoryBudget;
 

@@ -19,6 +19,7 @@ import org.apache.lucene.search.Sort;
 import org.apache.lucene.search.SortField;
 import org.apache.lucene.search.SortedNumericSortField;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.FixedBitSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -128,6 +129,47 @@ class SegmentOrderTest {
     nowNanos += Nanos.ofSeconds(60);
     recordSearches("c", 8);
     assertThat(changeCount).as("after a small change").isEqualTo(2);
+  }
+
+  @Test
+  void guessesThatSearchesFilterOnPointsAndOnKeywordsThatRepeat() throws IOException {
+    SegmentIndex sample =
+        RandomSegments.indexDocuments(
+            100,
+            doc -> {
+              Document document = new Document();
+              document.add(new KeywordField("constant", "0", Field.Store.NO));
+              document.add(new KeywordField("kind", "" + doc % 8, Field.Store.NO));
+              document.add(new KeywordField("id", "" + doc, Field.Store.NO));
+              document.add(new SortedNumericDocValuesField("price", doc % 4));
+              document.add(new LatLonDocValuesField("location", 1, 2));
+              return document;
+            });
+
+    assertThat(FilterGuess.guessShares(sample, "location"::equals))
+        .containsOnlyKeys("kind", "location");
+  }
+
+  @Test
+  void sortsByAFieldThatHasManyTermsOnlyInDeletedDocuments() throws IOException {
+    SegmentIndex tail =
+        RandomSegments.indexDocuments(
+            DOC_COUNT,
+            doc -> {
+              Document document = new Document();
+              document.add(new KeywordField("b", "" + (doc < 500 ? doc : doc % 8), Field.Store.NO));
+              return document;
+            });
+    FixedBitSet liveDocs = new FixedBitSet(DOC_COUNT);
+    liveDocs.set(500, DOC_COUNT);
+
+    assertThat(
+            RandomSegments.mergeSegments(
+                    List.of(new IndexMerger.Input(tail, liveDocs, null)),
+                    RandomSegments.createGoal(Map.of("b", 1f)))
+                .index()
+                .getSortFields())
+        .containsExactly("b");
   }
 
   /** Of every 10 searches, {@code filteredCount} filter on {@code field}. */

@@ -1,0 +1,112 @@
+package wulan.engine.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static wulan.engine.store.TestIndices.waitUntil;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import wulan.engine.document.IndexSchemas;
+import wulan.engine.store.LuceneStoreProvider;
+import wulan.engine.store.TestIndices;
+import wulan.engine.store.file.StoreDirectory;
+import wulan.engine.store.shared.SharedIndexes;
+import wulan.engine.store.shared.SharedLimits;
+import wulan.engineapi.search.NodeSearcher.Shard;
+
+/** The shared index that a node builds when a load ends, before any search. */
+class SpeculativeBuildTest {
+  private static final int SHARD_COUNT = 4;
+  private static final int DOCS_PER_SHARD = 2100;
+  private static final String SEARCH =
+      "{\"size\":50,\"query\":{\"bool\":{\"must\":{\"match\":{\"title\":\"w1 w2\"}},"
+          + "\"filter\":{\"term\":{\"kind\":\"k1\"}}}}}";
+
+  private final RandomSearches documents = new RandomSearches(new SplittableRandom(1));
+  private LuceneStoreProvider provider;
+  private SearchedGroup group;
+
+  @TempDir Path directory;
+
+  /** Its searches never start a build, and a drop for another reason is not retried. */
+  private void loadGroup(long mergeHeapBytes, long writeBytesPerSearch, int dormantTickCount)
+      throws IOException {
+    IndexSchemas schemas = new IndexSchemas();
+    SharedLimits limits =
+        new SharedLimits(
+            mergeHeapBytes,
+            256 << 20,
+            500,
+            Long.MAX_VALUE,
+            writeBytesPerSearch,
+            20,
+            1_000_000,
+            dormantTickCount);
+    provider = TestIndices.createProvider(directory, schemas, limits, StoreDirectory::new);
+    group = new SearchedGroup(provider, schemas, SHARD_COUNT);
+    writeDocuments(DOCS_PER_SHARD);
+  }
+
+  @AfterEach
+  void closeProvider() throws IOException {
+    provider.close();
+  }
+
+  private void writeDocuments(int docsPerShard) throws IOException {
+    for (int id = 0; id < docsPerShard; id++) {
+      for (int shard = 0; shard < SHARD_COUNT; shard++) {
+        group.applyEdit(shard, "id" + id, documents.generateDocument());
+      }
+    }
+    group.refreshShards();
+  }
+
+  private SharedIndexes.Stats computeStats() {
+    return provider.getSharedIndexes().computeStats();
+  }
+
+  private void assertFirstSearchIsServed() throws IOException {
+    waitUntil(() -> computeStats().shardCount() == SHARD_COUNT);
+    List<Shard> shards = group.acquireShards(group.listShardNumbers());
+    try {
+      assertThat(group.compareWithSingleShards(SearchedGroup.parseJob(SEARCH), shards, SEARCH))
+          .isNotEmpty();
+    } finally {
+      SearchedGroup.releaseShards(shards);
+    }
+    assertThat(computeStats().servedSearchCount()).isPositive();
+    assertThat(computeStats().lastFailure()).isNull();
+  }
+
+  @Test
+  void servesTheFirstSearchFromSeveralImports() throws IOException {
+    loadGroup(400_000, Long.MAX_VALUE, 1_000_000);
+
+    assertFirstSearchIsServed();
+
+    assertThat(computeStats().segmentCount()).isGreaterThan(1);
+  }
+
+  @Test
+  void isBuiltAgainWithoutADelayAfterTheLoadHasResumed() throws IOException {
+    loadGroup(64 << 20, 1, 1_000_000);
+    waitUntil(() -> computeStats().shardCount() == SHARD_COUNT);
+    long dropCount = computeStats().dropCount();
+
+    writeDocuments(100);
+
+    waitUntil(() -> computeStats().dropCount() > dropCount);
+    assertFirstSearchIsServed();
+  }
+
+  @Test
+  void isDroppedWhenNoSearchFollows() throws IOException {
+    loadGroup(64 << 20, Long.MAX_VALUE, 2);
+
+    waitUntil(() -> computeStats().dropCount() > 0 && computeStats().fileBytes() == 0);
+  }
+}
