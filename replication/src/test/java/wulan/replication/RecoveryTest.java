@@ -233,6 +233,7 @@ final class RecoveryTest {
   void primaryReportsItsSizeAndHandsOverWhenTheMasterAsks() {
     fixture.runForMillis(6000);
     assertThat(first.link.lastCapacityReport.bytesByShard()).containsOnlyKeys(SHARD);
+    assertThat(first.link.lastCapacityReport.maxSeqNosByShard()).containsOnlyKeys(SHARD);
     assertThat(second.link.lastCapacityReport.bytesByShard()).isEmpty();
 
     first.link.capacityReply.onSuccess(

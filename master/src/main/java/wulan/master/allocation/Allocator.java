@@ -31,9 +31,6 @@ import wulan.state.shard.ShardCopy;
 public final class Allocator implements MasterComponent {
   private static final long PERIODIC_CHECK_NANOS = Nanos.ofSeconds(1);
 
-  /** Loads, disk usage and backoffs change without a new state version. */
-  private static final long MAX_PLAN_INTERVAL_NANOS = Nanos.ofSeconds(10);
-
   /** How long a shard stays where it is after an operator has cancelled its move. */
   private static final long CANCELLATION_HOLD_NANOS = Nanos.ofSeconds(600);
 
@@ -54,30 +51,32 @@ public final class Allocator implements MasterComponent {
   private final FailoverGate gate;
   private long nextPeriodicCheckNanos;
   private long plannedVersion = -1;
-  private long nextUnconditionalPlanNanos;
+  private boolean planDue;
   private boolean nodesChanged;
 
   public Allocator(MasterContext context) {
     scheduler = context.getScheduler();
-    searchLoads = new SearchLoads(scheduler.getNanos());
     tracker = new PlacementTracker(scheduler);
+    searchLoads = new SearchLoads(tracker, scheduler.getNanos());
     gate = new FailoverGate(tracker);
     rules = new PlacementRules(context, tracker);
     DemandAssessor assessor = new DemandAssessor(tracker, rules, scheduler);
-    TargetSelector selector = new TargetSelector(rules, scheduler.getRandom());
-    model = new LoadModel(tracker, rules, searchLoads);
-    GroupTargetSelector groupSelector = new GroupTargetSelector(rules, model, scheduler);
+    TargetSelector selector = new TargetSelector(tracker, rules, scheduler.getRandom());
+    model = new LoadModel(tracker, rules, searchLoads, scheduler);
+    GroupPlanner planner = new GroupPlanner(tracker, rules, model, scheduler);
+    GroupTargetSelector groupSelector = new GroupTargetSelector(tracker, rules, model, scheduler);
     vacancies = new Vacancies(tracker);
     reservations = new GroupReservations(tracker, rules, model, groupSelector, vacancies);
     pacer = new MovePacer(scheduler.getNanos());
     copyScheduler =
         new CopyScheduler(
-            tracker, rules, assessor, selector, reservations, vacancies, pacer, scheduler);
+            tracker, rules, assessor, selector, planner, reservations, vacancies, pacer, scheduler);
     condition = new ClusterCondition(context, tracker, rules);
     replicaExpander = new ReplicaExpander(tracker, rules);
     adviser = new ReplicaAdviser(tracker, model);
     rebalancer =
-        new Rebalancer(tracker, rules, model, groupSelector, pacer, selector, condition, vacancies);
+        new Rebalancer(
+            tracker, rules, model, planner, groupSelector, pacer, selector, condition, vacancies);
     primaryBalancer = new PrimaryBalancer(tracker, pacer, scheduler);
     context.registerQueryHandler(
         ClientLatencyReport.class,
@@ -167,13 +166,15 @@ public final class Allocator implements MasterComponent {
     condition.updateCondition();
     tracker.markBlockedShardsDirty();
     rebalancer.drainFullDisks();
-    searchLoads.advanceWindow(state, rules.getAvailableNodes().size(), nowNanos);
+    if (searchLoads.advanceWindow(rules.getAvailableNodes().size(), nowNanos)) {
+      planDue = true; // Loads, disk usage and backoffs change without a new state version.
+    }
     pacer.advanceWindow(rules.getAvailableNodes().size(), nowNanos);
     if (!copyScheduler.hasQueuedRecoveries()
         && !searchLoads.isMeasurementPending(rules.getAvailableNodes().size(), nowNanos)
-        && (state.version() != plannedVersion || nowNanos >= nextUnconditionalPlanNanos)) {
+        && (state.version() != plannedVersion || planDue)) {
       plannedVersion = state.version();
-      nextUnconditionalPlanNanos = nowNanos + MAX_PLAN_INTERVAL_NANOS;
+      planDue = false;
       reservations.updateModel();
       rebalancer.planMoves(nowNanos);
       adviser.logAdvice(nowNanos);
@@ -206,6 +207,10 @@ public final class Allocator implements MasterComponent {
               TrackedShard shard = tracker.findShard(shardId);
               if (shard != null) {
                 tracker.setShardSize(shard, bytes);
+                Long maxSeqNo = report.maxSeqNosByShard().get(shardId);
+                if (maxSeqNo != null) {
+                  shard.recordMaxSeqNo(maxSeqNo, scheduler.getNanos());
+                }
               }
             });
     return new CapacityReport.Response(

@@ -30,6 +30,10 @@ final class ClusterCondition {
 
   void recordReport(TrackedNode node, CapacityReport report) {
     recordDelay(node, report.medianSearchNanos());
+    long nowNanos = context.getScheduler().getNanos();
+    if (report.medianSearchNanos() >= OVERLOAD_DELAY_NANOS && !node.isCold(nowNanos)) {
+      node.saturatedUntilNanos = nowNanos + 2 * CapacityReport.INTERVAL_NANOS;
+    }
   }
 
   /** Examines every node. */

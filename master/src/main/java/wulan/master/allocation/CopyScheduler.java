@@ -47,6 +47,7 @@ final class CopyScheduler {
       PlacementRules rules,
       DemandAssessor assessor,
       TargetSelector selector,
+      GroupPlanner groupPlanner,
       GroupReservations reservations,
       Vacancies vacancies,
       MovePacer pacer,
@@ -59,7 +60,7 @@ final class CopyScheduler {
     this.assessor = assessor;
     this.scheduler = scheduler;
     this.selector = selector;
-    groupPlanner = new GroupPlanner(tracker, rules, scheduler.getRandom());
+    this.groupPlanner = groupPlanner;
   }
 
   /** Handles the dirty and due shards, and with {@code nodesChanged} those that had no target. */

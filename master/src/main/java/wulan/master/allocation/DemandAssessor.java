@@ -185,13 +185,17 @@ final class DemandAssessor {
 
   /** A surplus primary first hands over to the copy that the shard would give up last. */
   private ShardDemand demandRetirement(TrackedShard shard, List<TrackedShard.Copy> copies) {
+    // All shards of a compact group give up the same node.
+    boolean compact = tracker.isCompact(shard.id.index());
     Comparator<TrackedShard.Copy> retirementOrder =
         Comparator.comparing(TrackedShard.Copy::active)
             .thenComparing(copy -> copy.node().info.online())
             .thenComparing(copy -> !copy.node().info.slow())
             .thenComparing(copy -> rules.findEvictionReason(shard, copy) == null)
-            .thenComparing(TrackedShard.Copy::primary)
-            .thenComparingInt(copy -> -copy.node().copyCount);
+            .thenComparingInt(copy -> compact ? copy.node().getGroupSize(shard.id.index()) : 0)
+            .thenComparing(copy -> !compact && copy.primary())
+            .thenComparingInt(copy -> -copy.node().copyCount)
+            .thenComparingLong(copy -> compact ? copy.node().getId().value() : 0);
     TrackedShard.Copy surplusCopy = Collections.min(copies, retirementOrder);
     if (!surplusCopy.primary()) {
       return new ShardDemand.RetireCopy(surplusCopy);

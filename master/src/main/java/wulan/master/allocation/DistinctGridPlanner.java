@@ -6,6 +6,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wulan.state.index.IndexMetadata;
@@ -19,9 +21,18 @@ final class DistinctGridPlanner {
   private final int zoneLimit;
   private final List<TrackedNode> candidates;
   private final List<List<TrackedNode>> targetsByShard;
+  private final ToDoubleFunction<TrackedNode> fill;
+  private final BiPredicate<TrackedNode, TrackedNode> arePartners;
 
-  /** {@code nodes} are in ascending order of their fill. */
-  DistinctGridPlanner(IndexMetadata index, int zoneLimit, List<TrackedNode> nodes) {
+  /** {@code nodes} are in ascending order of their {@code fill}. */
+  DistinctGridPlanner(
+      IndexMetadata index,
+      int zoneLimit,
+      List<TrackedNode> nodes,
+      ToDoubleFunction<TrackedNode> fill,
+      BiPredicate<TrackedNode, TrackedNode> arePartners) {
+    this.fill = fill;
+    this.arePartners = arePartners;
     this.index = index;
     this.zoneLimit = zoneLimit;
     this.candidates = new ArrayList<>(nodes);
@@ -63,12 +74,13 @@ final class DistinctGridPlanner {
     long bestCount = Long.MAX_VALUE;
     double maxFill = Double.MAX_VALUE;
     for (TrackedNode node : candidates) {
-      if (bestCount == 0 || node.getFill() > maxFill) {
+      if (bestCount == 0 || fill.applyAsDouble(node) > maxFill) {
         break;
       }
       if (allowedZones.computeIfAbsent(node.info.zone(), _ -> isZoneAllowed(shardNumbers, node))) {
-        maxFill = Math.min(maxFill, node.getFill() + shardNumbers.size());
-        long repeatedCount = partners.stream().filter(node::hasPartner).count();
+        maxFill = Math.min(maxFill, fill.applyAsDouble(node) + shardNumbers.size());
+        long repeatedCount =
+            partners.stream().filter(partner -> arePartners.test(node, partner)).count();
         if (repeatedCount < bestCount) {
           bestCount = repeatedCount;
           bestNode = node;

@@ -4,21 +4,27 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.random.RandomGenerator;
+import java.util.function.BiPredicate;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import wulan.runtime.task.Scheduler;
 import wulan.state.index.IndexMetadata;
 
-/** Places a whole new index in groups of shards, so that few nodes cover it. */
+/** Places a whole index in groups of shards, so that few nodes cover it. */
 final class GroupPlanner {
   private final PlacementTracker tracker;
   private final PlacementRules rules;
-  private final RandomGenerator random;
+  private final LoadModel model;
+  private final Scheduler scheduler;
 
-  GroupPlanner(PlacementTracker tracker, PlacementRules rules, RandomGenerator random) {
+  GroupPlanner(
+      PlacementTracker tracker, PlacementRules rules, LoadModel model, Scheduler scheduler) {
     this.tracker = tracker;
     this.rules = rules;
-    this.random = random;
+    this.model = model;
+    this.scheduler = scheduler;
   }
 
   /**
@@ -26,16 +32,15 @@ final class GroupPlanner {
    * some can still be missing afterwards.
    */
   void allocateIndex(IndexMetadata index, Layout layout) {
-    List<TrackedNode> candidates = listCandidates(index);
-    int nodeCount = layout.countInitialNodes(index, candidates.size());
     List<List<TrackedNode>> targetsByShard = null;
-    if (rules.keepsPartnersDistinct() && 2 * nodeCount <= candidates.size()) {
+    if (model.classifyNewIndex(index)) {
       targetsByShard =
-          new DistinctGridPlanner(index, rules.getZoneLimit(index.uuid()), candidates)
-              .planGrid(nodeCount / (1 + index.replicaCount()));
+          planCompact(index, CompactSizing.computeInitialGroupCount(index), listCandidates(index));
     }
     if (targetsByShard == null) {
-      targetsByShard = fillNodes(index, layout, selectNodes(index, candidates, nodeCount));
+      boolean compact = tracker.isCompact(index.uuid());
+      targetsByShard =
+          planGrid(index, layout, node -> node.getFill(compact), TrackedNode::hasPartner);
     }
     for (TrackedShard shard : tracker.getShards(index.uuid())) {
       List<TrackedNode> targets =
@@ -46,6 +51,40 @@ final class GroupPlanner {
         tracker.addCopies(shard, targets, null);
       }
     }
+  }
+
+  /** See {@link CompactPlanner#planGroups}. */
+  @Nullable List<List<TrackedNode>> planCompact(
+      IndexMetadata index, int groupCount, List<TrackedNode> candidates) {
+    return new CompactPlanner(
+            index,
+            tracker.getShards(index.uuid()),
+            model,
+            rules.getZoneLimit(index.uuid()),
+            candidates,
+            scheduler.getNanos())
+        .planGroups(groupCount);
+  }
+
+  /** Returns the nodes of each shard, which are those with the lowest {@code fill}. */
+  List<List<TrackedNode>> planGrid(
+      IndexMetadata index,
+      Layout layout,
+      ToDoubleFunction<TrackedNode> fill,
+      BiPredicate<TrackedNode, TrackedNode> arePartners) {
+    List<TrackedNode> candidates = listCandidates(index);
+    candidates.sort(Comparator.comparingDouble(fill));
+    int nodeCount = layout.countInitialNodes(index, candidates.size());
+    List<List<TrackedNode>> targetsByShard = null;
+    if (rules.keepsPartnersDistinct() && 2 * nodeCount <= candidates.size()) {
+      targetsByShard =
+          new DistinctGridPlanner(
+                  index, rules.getZoneLimit(index.uuid()), candidates, fill, arePartners)
+              .planGrid(nodeCount / (1 + index.replicaCount()));
+    }
+    return targetsByShard != null
+        ? targetsByShard
+        : fillNodes(index, layout, selectNodes(index, candidates, nodeCount));
   }
 
   /** Returns the nodes of each shard. It is even for any number of nodes and zones. */
@@ -86,7 +125,7 @@ final class GroupPlanner {
     return targetsByShard;
   }
 
-  /** Returns the nodes with disk space, emptiest first. Random ties keep pairs from repeating. */
+  /** Returns the nodes with disk space, in a random order that keeps pairs from repeating. */
   private List<TrackedNode> listCandidates(IndexMetadata index) {
     List<TrackedNode> candidates = new ArrayList<>(rules.getAvailableNodes());
     int copySetCount = 1 + index.replicaCount();
@@ -94,8 +133,7 @@ final class GroupPlanner {
         >= copySetCount) {
       candidates.removeIf(node -> node.disk.isAboveLowWatermark());
     }
-    Collections.shuffle(candidates, random);
-    candidates.sort(Comparator.comparingDouble(TrackedNode::getFill));
+    Collections.shuffle(candidates, scheduler.getRandom());
     return candidates;
   }
 

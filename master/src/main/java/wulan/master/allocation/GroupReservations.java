@@ -63,13 +63,19 @@ final class GroupReservations {
     if (findReservation(shard.id, group.node) != null || rejectedGroups.contains(group)) {
       return;
     }
+    if (!modelCurrent && !model.getSizings().containsKey(group.index)) {
+      updateModel();
+    }
+    boolean addsCopySet = group.node == null && !tracker.isCompact(group.index);
     List<Member> members =
-        group.node == null ? listMissingCopies(shard) : listLeavingCopies(group.index, group.node);
+        group.node != null
+            ? listLeavingCopies(group.index, group.node)
+            : addsCopySet ? listMissingCopies(shard) : listMissingMirror(shard);
     if (members.size() > 1) {
       if (!modelCurrent) {
         updateModel();
       }
-      int maxSize = group.node == null ? selectNewGroupSize(group.index) : members.size();
+      int maxSize = addsCopySet ? selectNewGroupSize(group.index) : members.size();
       selector
           .selectTargets(group.index, members, maxSize)
           .forEach(
@@ -159,8 +165,22 @@ final class GroupReservations {
     return !node.hasFailed() || isRebuiltWhole(members) ? members : List.of();
   }
 
-  /** Scattering saves no time if the group is small, or every node gets a group's worth anyway. */
+  /**
+   * Scattering saves no time if the group is small, has only one source, or every node gets a
+   * group's worth anyway.
+   */
   private boolean isRebuiltWhole(List<Member> members) {
+    long nodeCount =
+        members.stream()
+            .flatMap(member -> member.shard().listStayingCopies().stream())
+            .map(TrackedShard.Copy::node)
+            .distinct()
+            .count();
+    if (!members.isEmpty()
+        && tracker.isCompact(members.getFirst().shard().id.index())
+        && nodeCount <= members.getFirst().shard().copies.size()) {
+      return true;
+    }
     if (members.stream().allMatch(member -> member.shard().sizeBytes > 0)
         && members.stream().mapToLong(member -> member.shard().sizeBytes).sum()
             <= MAX_UNSCATTERED_BYTES) {
@@ -171,6 +191,23 @@ final class GroupReservations {
       lostCopyCount += node.hasFailed() ? node.shards.size() : 0;
     }
     return lostCopyCount >= 2L * members.size() * rules.getAvailableNodes().size();
+  }
+
+  /** Returns the shards of a group of {@code shard} that lack a copy, if that shard does. */
+  private List<Member> listMissingMirror(TrackedShard shard) {
+    IndexUuid index = shard.id.index();
+    int replicaCount = tracker.getMetadata(index).replicaCount();
+    return shard.listStayingCopies().stream()
+        .map(copy -> requireNonNull(copy.node().groups.get(index)))
+        .map(
+            group ->
+                group.stream()
+                    .mapToObj(tracker.getShards(index)::get)
+                    .filter(other -> !other.isNew() && countCopies(other) <= replicaCount)
+                    .map(other -> createMember(other, null))
+                    .toList())
+        .max(Comparator.comparingInt(List::size))
+        .orElse(List.of());
   }
 
   /** Returns the next copy set if every shard of the index lacks one, and otherwise nothing. */

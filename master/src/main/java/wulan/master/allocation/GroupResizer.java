@@ -72,7 +72,7 @@ final class GroupResizer {
       }
       if (plan.isIdle(target)
           && target.getGroupSize(index) == 0
-          && plan.hasCapacityForCopies(target, movedCount)) {
+          && plan.hasCapacityForCopies(target, index, movedCount)) {
         List<TrackedShard> piece =
             plan.listMovableShards(index, source, target).stream()
                 .filter(shard -> !movedShards.contains(shard.id))
@@ -107,7 +107,7 @@ final class GroupResizer {
         int count = addedCount + source.getGroupSize(index);
         if (target.getGroupSize(index) + count <= maxSize
             && (!idle
-                || (plan.hasCapacityForCopies(target, count)
+                || (plan.hasCapacityForCopies(target, index, count)
                     && (sizing.explicit()
                         || target.getGroupSize(index) + count <= largestSize
                         || plan.hasCapacityForMerge(target, sizing.copyLoad() * count))

@@ -6,15 +6,15 @@ import wulan.state.index.IndexSettings;
 
 /**
  * The bounds on the size of one index's groups. Nothing merges above a size that splits, so
- * regrouping ends. Loads are shares of the cluster's shard search time.
+ * regrouping ends. Loads are in cores.
  *
  * @param copyLoad the load that one copy serves; 0 if unknown
- * @param requestCost the cost of a node request, in shard searches
+ * @param requestCost the load of the requests to a group, in copies
  * @param splitAbove the largest part of a group that {@link #needsSplit}
  * @param mergeUpTo groups are merged while their combined size is at most this
  * @param keepWholeUpTo a group up to this size is not divided just to even out copy counts
- * @param grownSize {@code mergeUpTo} if only small shards allow that size, and otherwise 0
  * @param explicit whether the index sets the size, which then holds whatever the load
+ * @param compact if not null, {@link IndexRegrouper} resizes the groups, and nothing else does
  */
 record GroupSizing(
     double copyLoad,
@@ -22,25 +22,32 @@ record GroupSizing(
     int splitAbove,
     int mergeUpTo,
     int keepWholeUpTo,
-    int grownSize,
-    boolean explicit) {
+    boolean explicit,
+    @Nullable CompactSizing compact) {
   /** Groups merge only up to their load limit divided by this. */
   private static final double HYSTERESIS = 1.25;
 
   /** Up to this fan-out, merging saves too little to be worth moving copies. */
   private static final int SMALL_FAN_OUT = 4;
 
-  /**
-   * Groups exceed the grid's only while their shard searches cost less than this many requests. So
-   * only small shards form large groups, and large ones are rebuilt from many sources.
-   */
-  private static final double MAX_REQUEST_COST_MULTIPLE = 2;
-
-  /** A group whose shards have grown is split at this factor above its largest size. */
+  /** A group is split at this factor above the size of the grid's groups. */
   private static final double MAX_OVERSIZE = 1.5;
 
+  static GroupSizing createCompact(
+      IndexMetadata index, @Nullable IndexLoad load, CompactSizing compact) {
+    int copyCount = 1 + index.replicaCount();
+    return new GroupSizing(
+        load == null ? 0 : load.computeCopyLoad(copyCount),
+        load == null ? 0 : load.computeRequestCost(copyCount),
+        index.shardCount(),
+        0,
+        Math.ceilDiv(index.shardCount(), compact.minGroupCount()),
+        false,
+        compact);
+  }
+
   /**
-   * Returns the sizing of {@code index}.
+   * Returns the sizing of {@code index}, which is not compact.
    *
    * @param maxGroupLoad the load above which a group is split, down to {@link #computeMinSize}
    * @param maxMergedLoad at most {@code maxGroupLoad}; divided by the hysteresis, it limits merges
@@ -50,59 +57,53 @@ record GroupSizing(
       IndexMetadata index,
       Layout layout,
       int nodeCount,
-      SearchLoads.@Nullable IndexLoad load,
+      @Nullable IndexLoad load,
       double maxGroupLoad,
       double maxMergedLoad,
       boolean mayGrow) {
-    double copyLoad =
-        load == null || layout == Layout.SPREAD ? 0 : load.share() / index.getCopyCount();
-    double requestCost = load == null ? 0 : load.requestCost();
+    int copyCount = 1 + index.replicaCount();
+    double copyLoad = load == null || layout == Layout.SPREAD ? 0 : load.computeCopyLoad(copyCount);
+    double requestCost = load == null ? 0 : load.computeRequestCost(copyCount);
     int explicitSize = IndexSettings.GROUP_SIZE.getValue(index.settings());
     if (explicitSize > 0) {
       int size = Math.max(explicitSize, Math.ceilDiv(index.getCopyCount(), nodeCount));
-      return new GroupSizing(copyLoad, requestCost, size, size, size, 0, true);
+      return new GroupSizing(copyLoad, requestCost, size, size, size, true, null);
     }
     int initialNodeCount = layout.countInitialNodes(index, nodeCount);
     int initialSize = index.getCopyCount() / initialNodeCount;
     if (load == null || layout == Layout.SPREAD) {
-      return new GroupSizing(0, 0, index.shardCount(), 0, initialSize, 0, false);
+      return new GroupSizing(0, 0, index.shardCount(), 0, initialSize, false, null);
     }
     int minSize = computeMinSize(requestCost);
     int gridSize = Math.max(initialSize, Layout.GRID_SIDE);
-    double maxSize = Math.max(gridSize, MAX_REQUEST_COST_MULTIPLE * requestCost);
     double loadSize = copyLoad == 0 ? Double.POSITIVE_INFINITY : maxGroupLoad / copyLoad;
     double mergedSize = copyLoad == 0 ? Double.POSITIVE_INFINITY : maxMergedLoad / copyLoad;
     int mergeSize =
         Math.max(
             Math.min(minSize, initialSize),
             roundGroupSize(
-                Math.min(mergedSize / HYSTERESIS - requestCost, mayGrow ? maxSize : initialSize),
+                Math.min(mergedSize / HYSTERESIS - requestCost, mayGrow ? gridSize : initialSize),
                 gridSize));
     int splitSize =
         requestCost == 0
             ? index.shardCount()
             : Math.max(
                 minSize,
-                roundGroupSize(Math.min(loadSize - requestCost, maxSize * MAX_OVERSIZE), gridSize));
+                roundGroupSize(
+                    Math.min(loadSize - requestCost, gridSize * MAX_OVERSIZE), gridSize));
     if (initialNodeCount <= SMALL_FAN_OUT * (1 + index.replicaCount())) {
       mergeSize = 0;
     }
     return new GroupSizing(
-        copyLoad,
-        requestCost,
-        splitSize,
-        mergeSize,
-        Math.max(initialSize, mergeSize),
-        mergeSize > gridSize ? Math.min(mergeSize, index.shardCount()) : 0,
-        false);
+        copyLoad, requestCost, splitSize, mergeSize, Math.max(initialSize, mergeSize), false, null);
   }
 
   /**
    * Splitting leaves the node request on every part, so below this size it multiplies the total
-   * load and hardly relieves a node.
+   * load and relieves a node by less than a quarter.
    */
   static int computeMinSize(double requestCost) {
-    return roundGroupSize(Math.min(Math.ceil(requestCost), Layout.GRID_SIDE), Layout.GRID_SIDE);
+    return roundGroupSize(Math.min(Math.ceil(requestCost / 2), Layout.GRID_SIDE), Layout.GRID_SIDE);
   }
 
   /**

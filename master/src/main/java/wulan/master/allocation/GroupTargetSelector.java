@@ -33,11 +33,14 @@ final class GroupTargetSelector {
   private static final double COLD_NODE_COST = 1;
   private static final double REPEATED_PAIR_COST = 0.5;
 
+  private final PlacementTracker tracker;
   private final PlacementRules rules;
   private final LoadModel model;
   private final Scheduler scheduler;
 
-  GroupTargetSelector(PlacementRules rules, LoadModel model, Scheduler scheduler) {
+  GroupTargetSelector(
+      PlacementTracker tracker, PlacementRules rules, LoadModel model, Scheduler scheduler) {
+    this.tracker = tracker;
     this.rules = rules;
     this.model = model;
     this.scheduler = scheduler;
@@ -82,7 +85,6 @@ final class GroupTargetSelector {
   private @Nullable Choice selectGroup(
       IndexUuid index, List<Member> members, int maxSize, List<TrackedNode> candidates) {
     boolean distinctPartners = rules.keepsPartnersDistinct();
-    GroupSizing sizing = model.getSizing(index);
     int fullSize = Math.min(maxSize, members.size());
     long nowNanos = scheduler.getNanos();
     Map<String, Choice> groupsByZone = new HashMap<>();
@@ -98,7 +100,7 @@ final class GroupTargetSelector {
       }
       double cost =
           MISSING_MEMBERS_COST * (fullSize - size) / fullSize
-              + computeNodeCost(node, sizing, node.getGroupSize(index), size, nowNanos);
+              + computeNodeCost(node, index, size, nowNanos);
       if (cost >= bestCost || !node.disk.hasSpaceForMove(group.byteCount)) {
         continue;
       }
@@ -130,12 +132,14 @@ final class GroupTargetSelector {
         node, group, group.stream().mapToLong(member -> member.shard.sizeBytes).sum());
   }
 
-  /** Returns the cost of growing the node's group from {@code oldSize} to {@code newSize}. */
-  private double computeNodeCost(
-      TrackedNode node, GroupSizing sizing, int oldSize, int newSize, long nowNanos) {
+  /** Returns the cost of growing the node's group of {@code index} to {@code newSize}. */
+  private double computeNodeCost(TrackedNode node, IndexUuid index, int newSize, long nowNanos) {
+    GroupSizing sizing = model.getSizing(index);
+    boolean compact = tracker.isCompact(index);
+    int oldSize = node.getGroupSize(index);
     double cost =
-        (node.copyCount + node.reservedCopyCount + newSize - oldSize)
-            / Math.max(newSize, model.getMeanCopyCount() * node.copyWeight);
+        (node.getCopyCount(compact) + node.getReservedCount(compact) + newSize - oldSize)
+            / Math.max(newSize, model.getMeanCopyCount(compact) * node.copyWeight);
     double loadShare = model.getMeanLoad() * node.loadWeight;
     if (loadShare > 0) {
       double oldLoad = (node.load - sizing.computeLoad(oldSize)) / loadShare;

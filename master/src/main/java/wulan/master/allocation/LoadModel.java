@@ -2,10 +2,15 @@ package wulan.master.allocation;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import wulan.runtime.IndexUuid;
+import wulan.runtime.task.Scheduler;
 import wulan.state.admin.ReplicaAdviceRequest.Advice;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexSettings;
@@ -13,11 +18,27 @@ import wulan.state.index.IndexState;
 
 /**
  * Derives the group sizes, the load of each node and the advice on replicas from the measured
- * loads. The sizes do not depend on the current groups, so no move changes them.
+ * loads. The sizes do not depend on the current groups, so no move changes them. Loads are in
+ * cores.
  */
 final class LoadModel {
   /** One group may take this multiple of the mean load, so that its node can stay below 1.5. */
   private static final double MAX_GROUP_LOAD = 1.25;
+
+  /** Above this share of its processors, a node's searches queue enough to affect the p99. */
+  private static final double MAX_UTILIZATION = 0.5;
+
+  /**
+   * Below {@link #MAX_UTILIZATION}, a node may have up to this multiple of the mean load. A busier
+   * one would be overloaded at the cluster's peak, so it is relieved before.
+   */
+  private static final double MAX_IMBALANCE = 3;
+
+  /** Less load than this is not worth any move. */
+  private static final double NEGLIGIBLE_LOAD = 0.1;
+
+  /** A compact group may take this share of the median disk. */
+  private static final double MAX_GROUP_DISK_SHARE = 0.1;
 
   /** A node's loss may add this multiple to a group, so that the group's node stays below 2. */
   private static final double MAX_FAILOVER_LOAD = 0.8;
@@ -37,6 +58,7 @@ final class LoadModel {
   private final PlacementTracker tracker;
   private final PlacementRules rules;
   private final SearchLoads searchLoads;
+  private final Scheduler scheduler;
   private final Map<IndexUuid, GroupSizing> sizings = new TreeMap<>();
   private Layout layout = Layout.GRID;
   private int nodeCount = 1;
@@ -46,30 +68,49 @@ final class LoadModel {
 
   private double meanLoad;
   private double meanCopyCount;
+  private double meanCompactCopyCount;
+  private double meanProcessorCount = 1;
 
-  LoadModel(PlacementTracker tracker, PlacementRules rules, SearchLoads searchLoads) {
+  LoadModel(
+      PlacementTracker tracker,
+      PlacementRules rules,
+      SearchLoads searchLoads,
+      Scheduler scheduler) {
     this.tracker = tracker;
     this.rules = rules;
     this.searchLoads = searchLoads;
+    this.scheduler = scheduler;
   }
 
   /**
-   * Takes time linear in the group count, and clears all reservations. Groups are sized as if the
+   * Takes time linear in the shard count, and clears all reservations. Groups are sized as if the
    * {@code vacancyCount} lost nodes had been replaced.
    */
   void updateModel(int vacancyCount) {
     List<TrackedNode> nodes = rules.getAvailableNodes();
     layout = Layout.readLayout(tracker.getState());
     nodeCount = Math.max(1, nodes.size() + vacancyCount);
-    updateSizings(listIndices());
+    meanProcessorCount =
+        nodes.stream().mapToInt(node -> node.processorCount).filter(n -> n > 0).average().orElse(1);
+    List<IndexMetadata> indices = listIndices();
+    long maxGroupBytes = getMaxGroupBytes();
+    for (IndexMetadata index : indices) {
+      tracker.setCompact(
+          index.uuid(),
+          isCompactIfSmall(index.uuid()) && estimateGroupBytes(index.uuid()) <= maxGroupBytes);
+    }
+    updateSizings(indices);
     for (TrackedNode node : nodes) {
       node.reservedCounts.clear();
       node.reservedCopyCount = 0;
+      node.reservedCompactCount = 0;
       node.load = 0;
       node.groups.forEach(
           (index, group) -> node.load += getSizing(index).computeLoad(group.cardinality()));
     }
     meanCopyCount = nodes.stream().mapToInt(node -> node.copyCount).average().orElse(0);
+    meanCompactCopyCount =
+        nodes.stream().mapToInt(node -> node.compactCopyCount).average().orElse(0);
     meanLoad = nodes.stream().mapToDouble(node -> node.load).average().orElse(0);
     for (TrackedNode node : nodes) {
       node.busy = node.load > MAX_RELATIVE_TARGET_LOAD * meanLoad * node.loadWeight;
@@ -81,6 +122,7 @@ final class LoadModel {
     GroupSizing sizing = getSizing(index);
     int groupSize = node.getGroupSize(index) + node.reservedCounts.merge(index, 1, Integer::sum);
     node.reservedCopyCount++;
+    node.reservedCompactCount += tracker.isCompact(index) ? 1 : 0;
     node.load += sizing.computeLoad(groupSize) - sizing.computeLoad(groupSize - 1);
   }
 
@@ -105,6 +147,65 @@ final class LoadModel {
     return meanCopyCount;
   }
 
+  double getMeanCopyCount(boolean compact) {
+    return compact ? meanCompactCopyCount : meanCopyCount - meanCompactCopyCount;
+  }
+
+  /** Returns the multiple of its share of the load from which a node is worth relieving. */
+  double getOverloadFactor() {
+    double utilizationLimit =
+        Math.min(MAX_UTILIZATION * meanProcessorCount, MAX_IMBALANCE * settledMeanLoad);
+    return settledMeanLoad == 0
+        ? MAX_IMBALANCE
+        : Math.max(MAX_GROUP_LOAD, Math.max(NEGLIGIBLE_LOAD, utilizationLimit) / settledMeanLoad);
+  }
+
+  /** Returns the searches of one shard of {@code index} a second, or 0 if that is unknown. */
+  double getSearchRate(IndexUuid index) {
+    IndexLoad load = searchLoads.findLoad(index);
+    return load == null ? 0 : load.searchesPerSecond();
+  }
+
+  /** Records and returns whether {@code index}, which has no copy yet, is compact. */
+  boolean classifyNewIndex(IndexMetadata index) {
+    boolean compact =
+        CompactSizing.isApplicable(
+                index, Layout.readLayout(tracker.getState()), rules.getAvailableNodes().size())
+            && estimateGroupBytes(index.uuid()) <= getMaxGroupBytes();
+    tracker.setCompact(index.uuid(), compact);
+    return compact;
+  }
+
+  boolean isCompactIfSmall(IndexUuid index) {
+    return CompactSizing.isApplicable(tracker.getMetadata(index), layout, nodeCount);
+  }
+
+  /** Returns the size of an initial compact group, from the shards whose size is known. */
+  double estimateGroupBytes(IndexUuid index) {
+    List<TrackedShard> shards = tracker.getShards(index);
+    return shards.stream()
+            .filter(shard -> shard.sizeReported || shard.sizeBytes > 0)
+            .mapToLong(shard -> shard.sizeBytes)
+            .average()
+            .orElse(0)
+        * shards.size()
+        / CompactSizing.computeInitialGroupCount(tracker.getMetadata(index));
+  }
+
+  long getMaxGroupBytes() {
+    long[] diskSizes =
+        rules.getAvailableNodes().stream()
+            .mapToLong(node -> node.disk.getTotalBytes())
+            .filter(bytes -> bytes > 0)
+            .sorted()
+            .toArray();
+    return diskSizes.length == 0
+        ? CompactSizing.MAX_GROUP_BYTES
+        : Math.min(
+            CompactSizing.MAX_GROUP_BYTES,
+            (long) (MAX_GROUP_DISK_SHARE * diskSizes[diskSizes.length / 2]));
+  }
+
   /** Returns the indices whose smallest groups are too busy, the busiest first. */
   List<Advice> listAdvice() {
     List<Advice> advice = new ArrayList<>();
@@ -113,8 +214,9 @@ final class LoadModel {
       // Once an index is on half of the nodes, further copies hardly spread its load.
       int groupCount = Math.ceilDiv(index.shardCount(), computeSmallestSize(index));
       int neededCount = copyCount;
-      while (2 * neededCount * groupCount <= nodeCount
-          && computeSmallestLoad(index, neededCount) > computeMaxLoad(neededCount)) {
+      while (getSearchRate(index.uuid()) > 0
+          && 2 * neededCount * groupCount <= nodeCount
+          && computeSmallestLoad(index, neededCount) > computeAdvisedLoad(index, neededCount)) {
         neededCount++;
       }
       if (neededCount > copyCount) {
@@ -135,60 +237,122 @@ final class LoadModel {
 
   private void updateSizings(List<IndexMetadata> indices) {
     sizings.clear();
-    double meanShardLoad = 1.0 / indices.stream().mapToLong(IndexMetadata::shardCount).sum();
-    double busiestLoad =
-        indices.stream()
-            .mapToDouble(index -> computeSmallestLoad(index, 1 + index.replicaCount()))
-            .max()
-            .orElse(0);
+    double totalCopyLoad = 0;
+    double busiestLoad = 0;
+    for (IndexMetadata index : indices) {
+      IndexLoad load = findLoad(index);
+      int copyCount = 1 + index.replicaCount();
+      totalCopyLoad += load == null ? 0 : load.computeCopyLoad(copyCount) * index.getCopyCount();
+      busiestLoad = Math.max(busiestLoad, computeSmallestLoad(index, copyCount));
+    }
+    double meanShardLoad =
+        totalCopyLoad / indices.stream().mapToLong(IndexMetadata::shardCount).sum();
     double toleratedLoad = MAX_SHARE_OF_BUSIEST_GROUP * busiestLoad;
-    settledMeanLoad = 1.0 / nodeCount;
+    Set<IndexUuid> saturatedIndices = findSaturatedIndices();
+    settledMeanLoad = totalCopyLoad / nodeCount;
     for (int round = 0; round < SIZING_ROUND_COUNT; round++) {
       double totalLoad = 0;
       for (IndexMetadata index : indices) {
-        SearchLoads.IndexLoad load = searchLoads.findLoad(index.uuid());
         GroupSizing sizing =
-            GroupSizing.computeSizing(
-                index,
-                layout,
-                nodeCount,
-                load,
-                Math.max(computeMaxLoad(1 + index.replicaCount()), toleratedLoad),
-                // A node rarely has room for a group near the limit of three copy sets.
-                Math.max(computeMaxLoad(2), toleratedLoad),
-                load != null
-                    && load.share() >= MIN_GROWING_SHARD_LOAD * meanShardLoad * index.shardCount());
+            tracker.isCompact(index.uuid())
+                ? computeCompactSizing(index, saturatedIndices.contains(index.uuid()))
+                : computeGridSizing(index, toleratedLoad, meanShardLoad);
         sizings.put(index.uuid(), sizing);
         int size = Math.min(index.shardCount(), sizing.getTargetSize());
         totalLoad += sizing.computeLoad(size) * index.getCopyCount() / size;
       }
-      settledMeanLoad = Math.max(1, totalLoad) / nodeCount;
+      settledMeanLoad = totalLoad / nodeCount;
     }
+  }
+
+  private GroupSizing computeGridSizing(
+      IndexMetadata index, double toleratedLoad, double meanShardLoad) {
+    IndexLoad load = findLoad(index);
+    int copyCount = 1 + index.replicaCount();
+    return GroupSizing.computeSizing(
+        index,
+        layout,
+        nodeCount,
+        load,
+        Math.max(computeMaxLoad(copyCount), toleratedLoad),
+        // A node rarely has room for a group near the limit of three copy sets.
+        Math.max(MAX_FAILOVER_LOAD * settledMeanLoad, toleratedLoad),
+        load != null
+            && load.computeCopyLoad(copyCount) * copyCount
+                >= MIN_GROWING_SHARD_LOAD * meanShardLoad);
+  }
+
+  private GroupSizing computeCompactSizing(IndexMetadata index, boolean saturated) {
+    IndexLoad load = findLoad(index);
+    double maxGroupLoad = settledMeanLoad * (saturated ? MAX_GROUP_LOAD : getOverloadFactor());
+    if (getSearchRate(index.uuid()) == 0) {
+      // A bulk load is all of an idle cluster's load, and says nothing about its peak.
+      maxGroupLoad = Math.max(maxGroupLoad, MAX_UTILIZATION * meanProcessorCount);
+    }
+    return GroupSizing.createCompact(
+        index,
+        load,
+        CompactSizing.computeSizing(
+            index, nodeCount, load, maxGroupLoad, settledMeanLoad, saturated));
+  }
+
+  /** Returns the indices most of whose nodes search too slowly, unless most of all nodes do. */
+  private Set<IndexUuid> findSaturatedIndices() {
+    Map<IndexUuid, Integer> majorities = new HashMap<>();
+    int clusterMajority = 0;
+    for (TrackedNode node : rules.getAvailableNodes()) {
+      int vote = scheduler.getNanos() < node.saturatedUntilNanos ? 1 : -1;
+      clusterMajority += vote;
+      node.groups.keySet().forEach(index -> majorities.merge(index, vote, Integer::sum));
+    }
+    majorities.values().removeIf(majority -> majority <= 0);
+    return clusterMajority > 0 ? Set.of() : new HashSet<>(majorities.keySet());
+  }
+
+  /** Measured writes resize only compact indices, because a bulk load ends before large moves. */
+  private @Nullable IndexLoad findLoad(IndexMetadata index) {
+    IndexLoad load = searchLoads.findLoad(index.uuid());
+    if (load == null || tracker.isCompact(index.uuid())) {
+      return load;
+    }
+    return searchLoads.isMeasured() ? load.withTypicalWrites() : null;
   }
 
   /** A lost group's searches are shared by the {@code copyCount - 1} other copy sets. */
   private double computeMaxLoad(int copyCount) {
     return settledMeanLoad
-        * Math.min(MAX_GROUP_LOAD, MAX_FAILOVER_LOAD * Math.max(1, copyCount - 1));
+        * getOverloadFactor()
+        * Math.min(1, MAX_FAILOVER_LOAD * Math.max(1, copyCount - 1) / MAX_GROUP_LOAD);
+  }
+
+  private double computeAdvisedLoad(IndexMetadata index, int copyCount) {
+    return tracker.isCompact(index.uuid())
+        ? settledMeanLoad * getOverloadFactor()
+        : computeMaxLoad(copyCount);
   }
 
   /**
    * Returns the load of the smallest group of {@code index}, if its shards had that many copies.
    */
   private double computeSmallestLoad(IndexMetadata index, int copyCount) {
-    SearchLoads.IndexLoad load = searchLoads.findLoad(index.uuid());
+    IndexLoad load = findLoad(index);
     return load == null || layout == Layout.SPREAD
         ? 0
-        : load.share()
-            / (index.shardCount() * copyCount)
-            * (computeSmallestSize(index) + load.requestCost());
+        : load.computeGroupLoad(computeSmallestSize(index), copyCount);
   }
 
   private int computeSmallestSize(IndexMetadata index) {
-    SearchLoads.IndexLoad load = searchLoads.findLoad(index.uuid());
+    IndexLoad load = findLoad(index);
+    if (tracker.isCompact(index.uuid())) {
+      return Math.ceilDiv(
+          index.shardCount(),
+          CompactSizing.computeSizing(index, nodeCount, load, 0, 0, false).minGroupCount());
+    }
     int initialSize = index.getCopyCount() / layout.countInitialNodes(index, nodeCount);
     return load == null || IndexSettings.GROUP_SIZE.getValue(index.settings()) > 0
         ? initialSize
-        : Math.min(initialSize, GroupSizing.computeMinSize(load.requestCost()));
+        : Math.min(
+            initialSize,
+            GroupSizing.computeMinSize(load.computeRequestCost(1 + index.replicaCount())));
   }
 }

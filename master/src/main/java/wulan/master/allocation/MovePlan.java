@@ -25,14 +25,24 @@ import wulan.runtime.ShardId;
  * node's load is lowered by as much as its share exceeds the mean, so all loads compare directly.
  */
 final class MovePlan {
-  /** Relocates one copy. */
-  record Move(ShardId shardId, TrackedNode source, TrackedNode target) {}
+  /**
+   * Relocates one copy.
+   *
+   * @param urgent whether waiting would overload a node or make the move larger, so that it also
+   *     starts on a cold or overloaded cluster
+   */
+  record Move(ShardId shardId, TrackedNode source, TrackedNode target, boolean urgent) {}
 
-  /** No move takes a node above this multiple of its share of the copies, or a grown group more. */
+  /**
+   * No move takes a node above this multiple of its share of the copies, or a compact group more.
+   */
   private static final double MAX_RELATIVE_COPY_COUNT = 1.25;
 
   /** Copy counts that differ by at most this share of the mean, or by 1, count as even. */
   private static final double COPY_COUNT_TOLERANCE = 0.1;
+
+  /** So do the counts of compact copies that differ by this multiple of their largest groups. */
+  private static final double COMPACT_TOLERANCE_FACTOR = 1.5;
 
   /** A node that is still warming up takes at most this much of the mean load. */
   static final double MAX_RELATIVE_COLD_LOAD = 0.5;
@@ -55,11 +65,9 @@ final class MovePlan {
   private final Set<IndexUuid> movingIndices = new HashSet<>();
   private final Set<IndexUuid> mergeableIndices = new HashSet<>();
 
-  /** Balancing the copy counts more finely than this would move several groups for each merge. */
-  private final int maxGrownSize;
+  private final int maxCompactSize;
 
   private final List<Move> moves = new ArrayList<>();
-  private final double meanCopyCount;
   private final double meanLoad;
   private final double maxLoad;
   private final boolean distinctPartners;
@@ -77,10 +85,13 @@ final class MovePlan {
     this.tracker = tracker;
     this.rules = rules;
     this.model = model;
-    meanCopyCount = model.getMeanCopyCount();
     meanLoad = model.getMeanLoad();
-    maxGrownSize =
-        model.getSizings().values().stream().mapToInt(GroupSizing::grownSize).max().orElse(0);
+    maxCompactSize =
+        model.getSizings().values().stream()
+            .filter(sizing -> sizing.compact() != null)
+            .mapToInt(GroupSizing::getTargetSize)
+            .max()
+            .orElse(0);
     List<TrackedNode> nodes = rules.getAvailableNodes();
     for (TrackedNode node : nodes) {
       loads.put(node.getId(), node.load);
@@ -93,7 +104,7 @@ final class MovePlan {
               mergeableIndices.add(index);
             }
           });
-      node.filled |= node.copyCount > 0 && node.getFill() >= meanCopyCount / 2;
+      node.filled |= node.copyCount > 0 && node.getFill() >= model.getMeanCopyCount() / 2;
     }
     maxLoad = nodes.stream().mapToDouble(this::getLoad).max().orElse(0);
     nodes.stream()
@@ -122,8 +133,16 @@ final class MovePlan {
     return model.getSizing(index);
   }
 
-  double getMeanCopyCount() {
-    return meanCopyCount;
+  boolean isCompact(IndexUuid index) {
+    return tracker.isCompact(index);
+  }
+
+  double getMeanCopyCount(boolean compact) {
+    return model.getMeanCopyCount(compact);
+  }
+
+  double getOverloadFactor() {
+    return model.getOverloadFactor();
   }
 
   double getMeanLoad() {
@@ -145,8 +164,8 @@ final class MovePlan {
   }
 
   /** Returns by how many copies {@code node} is above its share, which is negative below it. */
-  double getCopySurplus(TrackedNode node) {
-    return node.copyCount - meanCopyCount * node.copyWeight;
+  double getCopySurplus(TrackedNode node, boolean compact) {
+    return node.getCopyCount(compact) - getMeanCopyCount(compact) * node.copyWeight;
   }
 
   /**
@@ -178,12 +197,19 @@ final class MovePlan {
   }
 
   /** Returns by how many copies two nodes of one size may differ. */
-  double getCopyCountTolerance() {
-    return Math.max(Math.max(1, COPY_COUNT_TOLERANCE * meanCopyCount), maxGrownSize);
+  double getCopyCountTolerance(boolean compact) {
+    return Math.max(
+        compact ? COMPACT_TOLERANCE_FACTOR * maxCompactSize : 1,
+        COPY_COUNT_TOLERANCE * getMeanCopyCount(compact));
   }
 
   boolean hasMoves(IndexUuid index) {
     return movingIndices.contains(index);
+  }
+
+  /** A compact index that has moves keeps its other groups, whose nodes those moves depend on. */
+  boolean isRegrouping(IndexUuid index) {
+    return isCompact(index) && hasMoves(index);
   }
 
   boolean hasMoves(ShardId shardId) {
@@ -199,10 +225,11 @@ final class MovePlan {
     return idleNodes.stream().sorted(order.thenComparing(TrackedNode::getId)).toList();
   }
 
-  boolean hasCapacityForCopies(TrackedNode target, int copyCount) {
-    double share = meanCopyCount * target.copyWeight;
-    return target.copyCount + copyCount
-        <= Math.max(share + Math.max(1, maxGrownSize), MAX_RELATIVE_COPY_COUNT * share);
+  boolean hasCapacityForCopies(TrackedNode target, IndexUuid index, int copyCount) {
+    boolean compact = isCompact(index);
+    double share = getMeanCopyCount(compact) * target.copyWeight;
+    return target.getCopyCount(compact) + copyCount
+        <= Math.max(share + (compact ? maxCompactSize : 1), MAX_RELATIVE_COPY_COUNT * share);
   }
 
   boolean isTooColdForLoad(TrackedNode target, double load) {
@@ -216,11 +243,13 @@ final class MovePlan {
     return distinctPartners
         && shards.stream()
             .flatMap(shard -> listFuturePartners(shard, source).stream())
-            .anyMatch(
-                partner ->
-                    partner != target
-                        && (target.hasPartner(partner)
-                            || plannedPairs.contains(Set.of(partner, target))));
+            .anyMatch(partner -> arePartners(partner, target));
+  }
+
+  /** Returns whether two nodes share a shard, or will once the planned moves have started. */
+  boolean arePartners(TrackedNode first, TrackedNode second) {
+    return first != second
+        && (first.hasPartner(second) || plannedPairs.contains(Set.of(first, second)));
   }
 
   boolean mayMove(TrackedShard shard, TrackedNode source, TrackedNode target) {
@@ -238,7 +267,8 @@ final class MovePlan {
 
   /** Returns a number that is lowest for the nodes with the least load and the fewest copies. */
   double computeMergeRank(TrackedNode node) {
-    return node.getFill() / meanCopyCount + (meanLoad == 0 ? 0 : getLimitingLoad(node) / meanLoad);
+    return node.getFill(false) / getMeanCopyCount(false)
+        + (meanLoad == 0 ? 0 : getLimitingLoad(node) / meanLoad);
   }
 
   /**
@@ -283,7 +313,7 @@ final class MovePlan {
   }
 
   void moveShards(List<TrackedShard> shards, TrackedNode source, TrackedNode target) {
-    shards.forEach(shard -> addMove(new Move(shard.id, source, target)));
+    shards.forEach(shard -> addMove(new Move(shard.id, source, target, false)));
   }
 
   /** An idle host adds nothing to the load that one of its nodes can take. */
@@ -306,7 +336,7 @@ final class MovePlan {
     return partners;
   }
 
-  private void addMove(Move move) {
+  void addMove(Move move) {
     moves.add(move);
     IndexUuid index = move.shardId().index();
     int groupSize = move.source().getGroupSize(index);

@@ -10,7 +10,7 @@ import wulan.runtime.IndexUuid;
 
 /** Plans moves that even out search load and copy counts, keeping groups whole where it can. */
 final class NodeBalancer {
-  /** A node above this multiple of its share of the load gives a group away. */
+  /** A host above this multiple of its share of the load gives a group away. */
   private static final double OVERLOAD_FACTOR = 1.25;
 
   /** A node within this multiple of its busiest group's load gains too little by any move. */
@@ -43,18 +43,21 @@ final class NodeBalancer {
         (source, target) -> moveLoad(source, target) || swapGroups(source, target));
   }
 
-  void planCountMoves() {
-    double tolerance = plan.getCopyCountTolerance();
+  /** Evens out the copies of either the compact indices or the others. */
+  void planCountMoves(boolean compact) {
+    double tolerance = plan.getCopyCountTolerance(compact);
     pairNodes(
-        Comparator.comparingDouble(plan::getCopySurplus),
-        (source, target) -> computeCountGap(source, target) > tolerance,
-        (source, target) -> moveWholeGroup(source, target) || movePartOfGroup(source, target));
+        Comparator.comparingDouble(node -> plan.getCopySurplus(node, compact)),
+        (source, target) -> computeCountGap(source, target, compact) > tolerance,
+        (source, target) ->
+            moveWholeGroup(source, target, compact)
+                || (!compact && movePartOfGroup(source, target)));
   }
 
   /** The copy counts are subtracted first, so that the gap between equal nodes is exact. */
-  private double computeCountGap(TrackedNode source, TrackedNode target) {
-    return (source.copyCount - target.copyCount)
-        - plan.getMeanCopyCount() * (source.copyWeight - target.copyWeight);
+  private double computeCountGap(TrackedNode source, TrackedNode target, boolean compact) {
+    return (source.getCopyCount(compact) - target.getCopyCount(compact))
+        - plan.getMeanCopyCount(compact) * (source.copyWeight - target.copyWeight);
   }
 
   /** Offers the highest nodes in {@code order} to the lowest, until {@code tryMove} succeeds. */
@@ -84,7 +87,7 @@ final class NodeBalancer {
 
   private boolean isOverloaded(TrackedNode node) {
     return plan.isHostOverloaded(node, OVERLOAD_FACTOR)
-        || exceedsLoad(node, OVERLOAD_FACTOR, BUSIEST_GROUP_FACTOR);
+        || exceedsLoad(node, plan.getOverloadFactor(), BUSIEST_GROUP_FACTOR);
   }
 
   private boolean exceedsLoad(TrackedNode node, double shareFactor, double groupFactor) {
@@ -116,7 +119,7 @@ final class NodeBalancer {
         index ->
             isWorthMoving(
                     plan.getGroupLoad(source, index), source.getGroupSize(index), source, target)
-                && plan.hasCapacityForCopies(target, source.getGroupSize(index)),
+                && plan.hasCapacityForCopies(target, index, source.getGroupSize(index)),
         index -> Math.abs(plan.getGroupLoad(source, index) - loadGap / 2));
   }
 
@@ -135,8 +138,9 @@ final class NodeBalancer {
     double loadGap = plan.computeLoadGap(source, target);
     Predicate<IndexUuid> isSuitable =
         index ->
-            plan.hasCapacityForCopies(target, source.getGroupSize(index) - size)
-                && plan.hasCapacityForCopies(source, size - source.getGroupSize(index))
+            plan.isCompact(index) == plan.isCompact(returnedIndex)
+                && plan.hasCapacityForCopies(target, index, source.getGroupSize(index) - size)
+                && plan.hasCapacityForCopies(source, index, size - source.getGroupSize(index))
                 && isWorthMoving(
                     plan.getGroupLoad(source, index) - returnedLoad,
                     source.getGroupSize(index) + size,
@@ -153,13 +157,15 @@ final class NodeBalancer {
         && plan.moveGroup(returnedIndex, target, source);
   }
 
-  private boolean moveWholeGroup(TrackedNode source, TrackedNode target) {
-    double countGap = computeCountGap(source, target);
+  private boolean moveWholeGroup(TrackedNode source, TrackedNode target, boolean compact) {
+    double countGap = computeCountGap(source, target, compact);
     return moveBestGroup(
         source,
         target,
         index ->
-            source.getGroupSize(index) < countGap
+            plan.isCompact(index) == compact
+                && !(compact && target.busy)
+                && source.getGroupSize(index) < countGap
                 && plan.hasCapacityForLoad(target, plan.getGroupLoad(source, index)),
         index -> Math.abs(source.getGroupSize(index) - countGap / 2.0));
   }
@@ -172,7 +178,10 @@ final class NodeBalancer {
     for (IndexUuid index :
         source.groups.keySet().stream()
             .filter(
-                candidate -> !target.groups.containsKey(candidate) && isSuitable.test(candidate))
+                candidate ->
+                    !target.groups.containsKey(candidate)
+                        && !plan.isRegrouping(candidate)
+                        && isSuitable.test(candidate))
             .sorted(Comparator.comparingDouble(cost))
             .toList()) {
       if (!plan.repeatsPair(plan.listGroup(index, source), source, target)
@@ -186,7 +195,9 @@ final class NodeBalancer {
   private boolean movePartOfGroup(TrackedNode source, TrackedNode target) {
     long neededCount =
         Math.max(
-            1, Math.round(Math.min(plan.getCopySurplus(source), -plan.getCopySurplus(target))));
+            1,
+            Math.round(
+                Math.min(plan.getCopySurplus(source, false), -plan.getCopySurplus(target, false))));
     ToIntFunction<IndexUuid> groupSurplus =
         index ->
             source.getGroupSize(index)
@@ -202,6 +213,7 @@ final class NodeBalancer {
       int count = (int) Math.min(neededCount, groupSurplus.applyAsInt(index));
       // The parts of a group of at most mergeUpTo copies would be merged again.
       if (count > 0
+          && !plan.isCompact(index)
           && source.getGroupSize(index) > sizing.mergeUpTo()
           && source.getGroupSize(index) > sizing.keepWholeUpTo() * Math.min(1, source.copyWeight)
           && plan.hasCapacityForLoad(target, sizing.computeLoad(count))) {

@@ -168,8 +168,7 @@ final class PlacementRules {
   /** Returns the copy on {@code source} if a voluntary move of it to {@code target} can start. */
   TrackedShard.@Nullable Copy findMovableCopy(
       TrackedShard shard, TrackedNode source, TrackedNode target) {
-    if (!shard.isSettled()
-        || Math.max(shard.retryNanos, shard.nextMoveNanos) > context.getScheduler().getNanos()
+    if (!shard.isMovable(context.getScheduler().getNanos())
         || !target.disk.hasSpaceForMove(shard.sizeBytes)) {
       return null;
     }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -46,6 +47,7 @@ final class PlacementTracker {
   private final Map<NodeId, TrackedNode> nodes = new LinkedHashMap<>();
   private final Map<IndexUuid, List<TrackedShard>> shardsByIndex = new LinkedHashMap<>();
   private final Set<ShardId> dirtyShards = new LinkedHashSet<>();
+  private final Set<IndexUuid> compactIndices = new HashSet<>();
   private StateBuilder builder = new StateBuilder(ClusterState.EMPTY);
   private ClusterState state = ClusterState.EMPTY;
   private boolean initialized;
@@ -129,7 +131,21 @@ final class PlacementTracker {
     }
     countRecoveries(shard, -1);
     shard.sizeBytes = sizeBytes;
+    shard.sizeReported = true;
     countRecoveries(shard, 1);
+  }
+
+  /** See {@link CompactSizing}. */
+  boolean isCompact(IndexUuid index) {
+    return compactIndices.contains(index);
+  }
+
+  void setCompact(IndexUuid index, boolean compact) {
+    if (compact ? compactIndices.add(index) : compactIndices.remove(index)) {
+      for (TrackedShard shard : getShards(index)) {
+        shard.listStayingCopies().forEach(copy -> copy.node().compactCopyCount += compact ? 1 : -1);
+      }
+    }
   }
 
   Collection<TrackedNode> getNodes() {
@@ -287,6 +303,7 @@ final class PlacementTracker {
           .getOrDefault(uuid, List.of())
           .forEach(shard -> updateShard(shard, ShardRouting.UNASSIGNED));
       shardsByIndex.remove(uuid);
+      compactIndices.remove(uuid);
       return;
     }
     shardsByIndex
@@ -397,7 +414,7 @@ final class PlacementTracker {
     }
   }
 
-  private static void countCopy(ShardId shardId, TrackedShard.Copy copy, int sign) {
+  private void countCopy(ShardId shardId, TrackedShard.Copy copy, int sign) {
     TrackedNode node = copy.node();
     if (sign > 0) {
       node.shards.add(shardId);
@@ -406,6 +423,7 @@ final class PlacementTracker {
     }
     if (!copy.leaving()) {
       node.copyCount += sign;
+      node.compactCopyCount += isCompact(shardId.index()) ? sign : 0;
       node.primaryCount += copy.primary() ? sign : 0;
       BitSet group = node.groups.computeIfAbsent(shardId.index(), _ -> new BitSet());
       group.set(shardId.number(), sign > 0);

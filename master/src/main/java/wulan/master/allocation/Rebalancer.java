@@ -3,6 +3,7 @@ package wulan.master.allocation;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import org.slf4j.Logger;
@@ -18,6 +19,7 @@ final class Rebalancer {
   private final PlacementTracker tracker;
   private final PlacementRules rules;
   private final LoadModel model;
+  private final GroupPlanner planner;
   private final GroupTargetSelector groupSelector;
   private final MovePacer pacer;
   private final TargetSelector selector;
@@ -32,6 +34,7 @@ final class Rebalancer {
       PlacementTracker tracker,
       PlacementRules rules,
       LoadModel model,
+      GroupPlanner planner,
       GroupTargetSelector groupSelector,
       MovePacer pacer,
       TargetSelector selector,
@@ -42,6 +45,7 @@ final class Rebalancer {
     this.tracker = tracker;
     this.rules = rules;
     this.model = model;
+    this.planner = planner;
     this.groupSelector = groupSelector;
     this.pacer = pacer;
     this.selector = selector;
@@ -77,20 +81,27 @@ final class Rebalancer {
     NodeBalancer balancer = new NodeBalancer(plan);
     vacancies.planRefills(plan, nowNanos);
     vacancies.planGathering(new GroupGatherer(tracker, groupSelector, plan));
+    IndexRegrouper regrouper =
+        new IndexRegrouper(
+            tracker, rules, model, planner, plan, vacancies.listUnsettledIndices(), nowNanos);
+    regrouper.planSplits();
+    regrouper.planGrids();
     // Evening out the nodes that have taken over copies would be undone after a replacement.
     boolean complete = vacancies.getCount() == 0;
     regrouping &= !pendingMoves.isEmpty();
     if (condition.allowsRegrouping()) {
       int earlierMoveCount = plan.getMoves().size();
+      regrouper.planMerges();
       resizer.planSplits();
       resizer.planMerges(vacancies.listUnsettledIndices());
       if (complete) {
         balancer.planLoadMoves();
+        balancer.planCountMoves(true);
       }
       regrouping |= plan.getMoves().size() > earlierMoveCount;
     }
     if (complete) {
-      balancer.planCountMoves();
+      balancer.planCountMoves(false);
     }
     int newMoveCount = plan.getMoves().size() - pendingMoves.size();
     if (newMoveCount > 0) {
@@ -98,11 +109,12 @@ final class Rebalancer {
     }
     pendingMoves.clear();
     pendingMoves.addAll(plan.getMoves());
+    pendingMoves.sort(Comparator.comparing(move -> !move.urgent()));
   }
 
   /**
-   * Starts the pending moves that fit in the pace and half of the recovery limit, and drops
-   * obsolete ones.
+   * Starts the pending moves that fit in the pace and in the recovery limit, of which only urgent
+   * ones take more than half, and drops obsolete ones.
    */
   void startMoves(long nowNanos) {
     if (pendingMoves.isEmpty()) {
@@ -111,12 +123,16 @@ final class Rebalancer {
     if (!isEnabled()) {
       pendingMoves.clear();
     }
-    if (regrouping ? !condition.allowsRegrouping() : condition.isRed()) {
+    if (condition.isRed()) {
       return;
     }
-    int limit =
-        Math.ceilDiv(ClusterSettings.NODE_CONCURRENT_RECOVERIES.getValue(tracker.getState()), 2);
-    pendingMoves.removeIf(move -> pacer.hasPermit(nowNanos) && !keepOrStartMove(move, limit));
+    boolean onlyUrgent = regrouping && !condition.allowsRegrouping();
+    int limit = ClusterSettings.NODE_CONCURRENT_RECOVERIES.getValue(tracker.getState());
+    pendingMoves.removeIf(
+        move ->
+            (move.urgent() || !onlyUrgent)
+                && pacer.hasPermit(nowNanos)
+                && !keepOrStartMove(move, move.urgent() ? limit : Math.ceilDiv(limit, 2)));
   }
 
   /** Returns whether {@code move} still has to wait. */

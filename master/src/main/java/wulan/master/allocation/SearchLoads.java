@@ -10,41 +10,45 @@ import wulan.state.admin.SearchLoadReport;
 import wulan.state.admin.SearchLoadReport.Work;
 
 /**
- * Each index's share of the cluster's shard search time, from the data nodes' reports. The shares
- * stay as they are while traffic is too light to measure, so that a quiet night moves no copy.
+ * The rates at which each index is searched and written, from the data nodes' reports. The search
+ * rates stay as they are while traffic is too light to measure, so that a quiet night moves no
+ * copy.
  */
 final class SearchLoads {
-  private static final long WINDOW_NANOS = Nanos.ofSeconds(30);
+  private static final long WINDOW_NANOS = 2 * SearchLoadReport.INTERVAL_NANOS;
 
   /** Ten shard searches a second on each node. */
-  private static final long MIN_SEARCHES_PER_NODE_AND_WINDOW = 300;
+  private static final long MIN_SEARCHES_PER_NODE_AND_WINDOW = 100;
 
   /** A single window can be a warm-up or a batch job. */
   private static final int MIN_WINDOW_COUNT = 2;
 
+  /** A search rate is the mean of about this many windows. */
+  private static final int AVERAGED_WINDOW_COUNT = 5;
+
   private static final Work NO_WORK = new Work(0, 0);
 
-  // CPU times, of which only the ratios matter. See journal/decisions/request-cost.md.
-  private static final double REQUEST_MICROS = 530;
-  private static final double SHARD_SEARCH_MICROS = 20;
-  private static final double DOCUMENT_MICROS = 0.0005;
+  private static final class Rates {
+    int windowCount;
+    double shardSearchesPerSecond;
+    double documentsPerShard;
+    double latestWritesPerSecond;
 
-  /**
-   * The load of one index.
-   *
-   * @param share its part of the time of all shard searches, from 0 to 1
-   * @param requestCost the cost of a node request, in searches of one of its shards
-   */
-  record IndexLoad(double share, double requestCost) {}
+    /** The lower rate of the last two windows, so that a short bulk load moves no copy. */
+    double writesPerSecond;
+  }
 
+  private final PlacementTracker tracker;
   private final Map<IndexUuid, Work> windowWork = new TreeMap<>();
-  private final Map<IndexUuid, IndexLoad> loads = new TreeMap<>();
+  private final Map<IndexUuid, Rates> ratesByIndex = new TreeMap<>();
   private final long firstReportsNanos;
-  private long windowEndNanos;
+  private long windowStartNanos;
   private boolean lastWindowMeasured;
   private int measuredWindowCount;
 
-  SearchLoads(long nowNanos) {
+  SearchLoads(PlacementTracker tracker, long nowNanos) {
+    this.tracker = tracker;
+    windowStartNanos = nowNanos;
     firstReportsNanos = nowNanos + 2 * SearchLoadReport.INTERVAL_NANOS;
   }
 
@@ -52,24 +56,31 @@ final class SearchLoads {
     report.workByIndex().forEach((index, work) -> windowWork.merge(index, work, Work::addWork));
   }
 
-  /** Ends the current window if it is due. */
-  void advanceWindow(ClusterState state, int nodeCount, long nowNanos) {
-    if (nowNanos < windowEndNanos) {
-      return;
+  /** Ends the current window if it is due, and returns whether it did. */
+  boolean advanceWindow(int nodeCount, long nowNanos) {
+    if (nowNanos - windowStartNanos < WINDOW_NANOS) {
+      return false;
     }
-    windowEndNanos = nowNanos + WINDOW_NANOS;
-    loads.keySet().retainAll(state.indices().keySet());
+    double windowSeconds = (double) (nowNanos - windowStartNanos) / Nanos.ofSeconds(1);
+    windowStartNanos = nowNanos;
+    ClusterState state = tracker.getState();
+    ratesByIndex.keySet().retainAll(state.indices().keySet());
     windowWork.keySet().retainAll(state.indices().keySet());
-    Work totalWork = sumWindowWork();
     lastWindowMeasured =
-        totalWork.searchCount() >= Math.max(1, nodeCount) * MIN_SEARCHES_PER_NODE_AND_WINDOW;
-    if (lastWindowMeasured) {
-      measuredWindowCount++;
-      for (IndexUuid index : state.indices().keySet()) {
-        updateLoad(index, windowWork.getOrDefault(index, NO_WORK), totalWork);
+        countWindowSearches() >= Math.max(1, nodeCount) * MIN_SEARCHES_PER_NODE_AND_WINDOW;
+    measuredWindowCount += lastWindowMeasured ? 1 : 0;
+    for (IndexUuid index : state.indices().keySet()) {
+      Rates rates = ratesByIndex.computeIfAbsent(index, _ -> new Rates());
+      double writesPerSecond =
+          tracker.getShards(index).stream().mapToDouble(shard -> shard.writesPerSecond).sum();
+      rates.writesPerSecond = Math.min(rates.latestWritesPerSecond, writesPerSecond);
+      rates.latestWritesPerSecond = writesPerSecond;
+      if (lastWindowMeasured) {
+        addSearches(rates, windowWork.getOrDefault(index, NO_WORK), windowSeconds);
       }
     }
     windowWork.clear();
+    return true;
   }
 
   /**
@@ -77,46 +88,43 @@ final class SearchLoads {
    * copy counts meanwhile would undo the moves that were made for them.
    */
   boolean isMeasurementPending(int nodeCount, long nowNanos) {
-    double windowShare = 1 - (double) (windowEndNanos - nowNanos) / WINDOW_NANOS;
+    double windowShare = (double) (nowNanos - windowStartNanos) / WINDOW_NANOS;
     return !isMeasured()
         && (nowNanos < firstReportsNanos
             || lastWindowMeasured
-            || sumWindowWork().searchCount()
-                > windowShare * nodeCount * MIN_SEARCHES_PER_NODE_AND_WINDOW);
+            || countWindowSearches() > windowShare * nodeCount * MIN_SEARCHES_PER_NODE_AND_WINDOW);
   }
 
   boolean isMeasured() {
     return measuredWindowCount >= MIN_WINDOW_COUNT;
   }
 
-  /** Returns null if {@code index} has not been measured. */
+  /** Returns null if neither the searches of {@code index} have been measured, nor any writes. */
   @Nullable IndexLoad findLoad(IndexUuid index) {
-    return isMeasured() ? loads.get(index) : null;
+    Rates rates = ratesByIndex.get(index);
+    if (rates == null) {
+      return null;
+    }
+    boolean hasSearchRate = isMeasured() && rates.windowCount > 0;
+    int shardCount = tracker.getMetadata(index).shardCount();
+    return hasSearchRate || rates.writesPerSecond > 0
+        ? new IndexLoad(
+            hasSearchRate ? rates.shardSearchesPerSecond / shardCount : 0,
+            rates.documentsPerShard,
+            rates.writesPerSecond / shardCount)
+        : null;
   }
 
-  /** Returns the cost of a node request in shard searches like those of {@code work}. */
-  static double computeRequestCost(Work work) {
-    return REQUEST_MICROS * work.searchCount() / estimateMicros(work);
+  private long countWindowSearches() {
+    return windowWork.values().stream().mapToLong(Work::searchCount).sum();
   }
 
-  private Work sumWindowWork() {
-    return windowWork.values().stream().reduce(NO_WORK, Work::addWork);
-  }
-
-  private void updateLoad(IndexUuid index, Work work, Work totalWork) {
-
-    boolean searched = work.searchCount() > 0;
-    loads.merge(
-        index,
-        new IndexLoad(
-            estimateMicros(work) / estimateMicros(totalWork),
-            searched ? computeRequestCost(work) : 0),
-        (previous, latest) ->
-            new IndexLoad(
-                (previous.share + latest.share) / 2, (searched ? latest : previous).requestCost));
-  }
-
-  private static double estimateMicros(Work work) {
-    return SHARD_SEARCH_MICROS * work.searchCount() + DOCUMENT_MICROS * work.documentCount();
+  private static void addSearches(Rates rates, Work work, double windowSeconds) {
+    rates.windowCount = Math.min(AVERAGED_WINDOW_COUNT, rates.windowCount + 1);
+    rates.shardSearchesPerSecond +=
+        (work.searchCount() / windowSeconds - rates.shardSearchesPerSecond) / rates.windowCount;
+    if (work.searchCount() > 0) {
+      rates.documentsPerShard = (double) work.documentCount() / work.searchCount();
+    }
   }
 }

@@ -8,10 +8,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses the node for one copy. */
 final class TargetSelector {
+  private final PlacementTracker tracker;
   private final PlacementRules rules;
   private final RandomGenerator random;
 
-  TargetSelector(PlacementRules rules, RandomGenerator random) {
+  TargetSelector(PlacementTracker tracker, PlacementRules rules, RandomGenerator random) {
+    this.tracker = tracker;
     this.rules = rules;
     this.random = random;
   }
@@ -34,6 +36,7 @@ final class TargetSelector {
    */
   @Nullable TrackedNode selectTarget(
       TrackedShard shard, List<TrackedNode> allowedNodes, int recoveryLimit) {
+    boolean compact = tracker.isCompact(shard.id.index());
     List<TrackedNode> candidates =
         narrowNodes(allowedNodes, node -> !node.getId().equals(shard.lastFailedNode), 1);
     candidates = narrowNodes(candidates, node -> !node.disk.isAboveLowWatermark(), 1);
@@ -41,11 +44,12 @@ final class TargetSelector {
       candidates = narrowNodes(candidates, node -> node.disk.hasSpaceForMove(shard.sizeBytes), 1);
     } else if (!shard.isNew()) {
       // When many of the nodes are underfull, waiting for them costs less than moving copies twice.
-      double meanFill = candidates.stream().mapToDouble(TrackedNode::getFill).average().orElse(0);
+      double meanFill =
+          candidates.stream().mapToDouble(node -> node.getFill(compact)).average().orElse(0);
       candidates =
           narrowNodes(
               candidates,
-              node -> node.getFill() < meanFill && !node.busy,
+              node -> node.getFill(compact) < meanFill && !node.busy,
               Math.ceilDiv(candidates.size(), 4));
     }
     boolean distinctPartners = rules.keepsPartnersDistinct();
@@ -61,7 +65,7 @@ final class TargetSelector {
               + ((long) node.getGroupSize(shard.id.index()) << 32)
               + (!shard.isNew() && node.busy ? 1L << 31 : 0)
               + (!shard.isNew() && isSourceOrPartner(node, shard) ? 1L << 30 : 0)
-              + Math.round(node.getFill());
+              + Math.round(node.getFill(compact));
       if (recoveryCount < recoveryLimit && cost < bestCost) {
         bestNode = node;
         bestCost = cost;

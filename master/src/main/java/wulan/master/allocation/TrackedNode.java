@@ -32,6 +32,10 @@ final class TrackedNode {
 
   long coldUntilNanos = Long.MIN_VALUE;
   long overloadedUntilNanos = Long.MIN_VALUE;
+
+  /** Until then, its searches count as too slow, although it is warm. */
+  long saturatedUntilNanos = Long.MIN_VALUE;
+
   boolean excluded;
 
   /** 0 until the node has reported it. */
@@ -46,6 +50,7 @@ final class TrackedNode {
   boolean busy;
   final Map<IndexUuid, Integer> reservedCounts = new HashMap<>();
   int reservedCopyCount;
+  int reservedCompactCount;
 
   /** Whether a round of rebalancing has seen it with at least half of its share of the copies. */
   boolean filled;
@@ -61,6 +66,12 @@ final class TrackedNode {
 
   /** The total size of {@link #groups}. */
   int copyCount;
+
+  /**
+   * The part of {@link #copyCount} that belongs to compact indices. Their copies are far smaller
+   * than the others can be, so the two kinds are evened out separately.
+   */
+  int compactCopyCount;
 
   int primaryCount;
 
@@ -119,9 +130,22 @@ final class TrackedNode {
     return nowNanos < coldUntilNanos || info.replaying();
   }
 
+  int getCopyCount(boolean compact) {
+    return compact ? compactCopyCount : copyCount - compactCopyCount;
+  }
+
+  int getReservedCount(boolean compact) {
+    return compact ? reservedCompactCount : reservedCopyCount - reservedCompactCount;
+  }
+
   /** Returns the copy count of a node of mean size that is as full as this one. */
   double getFill() {
     return copyCount / copyWeight;
+  }
+
+  /** As {@link #getFill()}, for the copies of either the compact indices or the others. */
+  double getFill(boolean compact) {
+    return getCopyCount(compact) / copyWeight;
   }
 
   double getPrimarySurplus() {

@@ -3,6 +3,7 @@ package wulan.master.allocation;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
 import wulan.state.shard.ShardCopy;
@@ -37,6 +38,15 @@ final class TrackedShard {
   /** The size of its primary or of its snapshot, or 0 until that is reported. */
   long sizeBytes;
 
+  /** Whether this master has had a report of {@link #sizeBytes} from the primary. */
+  boolean sizeReported;
+
+  /** Between the last two reports of its primary. */
+  double writesPerSecond;
+
+  private long reportedSeqNo = Long.MAX_VALUE;
+  private long reportNanos;
+
   /** The earliest time of a voluntary move, after an operator has cancelled one. */
   long nextMoveNanos = Long.MIN_VALUE;
 
@@ -48,6 +58,16 @@ final class TrackedShard {
 
   TrackedShard(ShardId id) {
     this.id = id;
+  }
+
+  /** The report of a new primary can follow that of the old one at once, and is then skipped. */
+  void recordMaxSeqNo(long maxSeqNo, long nowNanos) {
+    double seconds = (double) (nowNanos - reportNanos) / Nanos.ofSeconds(1);
+    if (seconds >= 1) {
+      writesPerSecond = maxSeqNo > reportedSeqNo ? (maxSeqNo - reportedSeqNo) / seconds : 0;
+      reportedSeqNo = maxSeqNo;
+      reportNanos = nowNanos;
+    }
   }
 
   boolean isNew() {
@@ -74,6 +94,11 @@ final class TrackedShard {
   /** Returns whether all its copies are active, and none is relocating. */
   boolean isSettled() {
     return findCopy(copy -> !copy.active() || copy.leaving()) == null;
+  }
+
+  /** Returns whether a voluntary move of one of its copies may start. */
+  boolean isMovable(long nowNanos) {
+    return isSettled() && Math.max(retryNanos, nextMoveNanos) <= nowNanos;
   }
 
   boolean isUnavailable() {

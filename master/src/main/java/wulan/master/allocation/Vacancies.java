@@ -180,7 +180,7 @@ final class Vacancies {
   /** Takes the least busy copies first, because a cold node accepts only part of its load. */
   private void refillNode(Vacancy vacancy, TrackedNode target, MovePlan plan) {
     Map<IndexUuid, Integer> addedCounts = new TreeMap<>();
-    int addedCount = 0;
+    Map<Boolean, Integer> addedCountsByKind = new TreeMap<>();
     long addedBytes = 0;
     double addedLoad = 0;
     for (ShardId shardId :
@@ -195,8 +195,10 @@ final class Vacancies {
       TrackedShard.Copy substitute =
           shard.findCopy(
               copy -> !partners.contains(copy.node()) && plan.mayMove(shard, copy.node(), target));
+      boolean compact = tracker.isCompact(shardId.index());
+      int addedCount = addedCountsByKind.getOrDefault(compact, 0) + 1;
       if (substitute != null
-          && plan.hasCapacityForCopies(target, addedCount + 1)
+          && plan.hasCapacityForCopies(target, shardId.index(), addedCount)
           && target.disk.hasSpaceForMove(addedBytes + shard.sizeBytes)) {
         GroupSizing sizing = plan.getSizing(shardId.index());
         int groupSize =
@@ -206,7 +208,7 @@ final class Vacancies {
         if (plan.isTooColdForLoad(target, addedLoad)) {
           return;
         }
-        addedCount++;
+        addedCountsByKind.put(compact, addedCount);
         addedBytes += shard.sizeBytes;
         plan.moveShards(List.of(shard), substitute.node(), target);
       }

@@ -48,7 +48,7 @@ class AllocatorTest {
     "5,1,7,2",
     "6,3,12,1",
     "9,3,100,2",
-    "40,3,100,1",
+    "8,3,100,1",
     "4,1,4,0"
   })
   void placesNewIndicesEvenlyAcrossNodesAndZones(
@@ -73,7 +73,7 @@ class AllocatorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"4,1,10,2", "4,2,100,2", "400,1,100,10", "400,3,100,10"})
+  @CsvSource({"4,1,10,2", "4,2,100,2", "400,1,100,2", "400,3,100,2", "400,3,400,8"})
   void coversAnIndexWithFewNodes(int nodeCount, int zoneCount, int shardCount, int expectedFanOut) {
     master.addNodes(nodeCount, zoneCount);
     IndexUuid index = master.createIndex("listings", shardCount, 1);

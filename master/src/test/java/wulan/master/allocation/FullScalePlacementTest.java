@@ -3,12 +3,8 @@ package wulan.master.allocation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import wulan.runtime.IndexUuid;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
 import wulan.state.ClusterState;
@@ -102,15 +98,16 @@ class FullScalePlacementTest {
   }
 
   @Test
-  void mergesGroupsOfSmallShardsAndEvensOutSharedHosts() {
-    ZipfTraffic.Outcome fixed =
-        measureLayout("small grid", createCluster("grid", 850, 8), false).steady();
+  void splitsOnlyTheBusiestIndicesOfSmallShards() {
     Cluster cluster = createCluster("grid", 850, 8);
-    ZipfTraffic.Outcome resized = measureLayout("small grid", cluster, true).steady();
+    ZipfTraffic.Outcome initial = measureLayout("compact", cluster, false).steady();
+    ZipfTraffic.Outcome resized = measureLayout("compact", cluster, true).steady();
 
-    assertThat(cluster.master().recoveryCount).as("moves of 24,000 copies").isLessThan(13_000);
-    assertThat(resized.meanFanOut()).isLessThan(0.9 * fixed.meanFanOut());
-    assertThat(resized.maxHostLoad()).isLessThan(0.7 * fixed.maxHostLoad());
+    assertThat(initial.meanFanOut()).isLessThan(2.01);
+    assertThat(cluster.master().recoveryCount).as("moves of 24,000 copies").isLessThan(2_000);
+    assertThat(resized.meanFanOut()).isLessThan(4.5);
+    assertThat(resized.maxLoad()).isLessThan(0.55 * initial.maxLoad());
+    assertThat(resized.maxHostLoad()).isLessThan(0.7 * initial.maxHostLoad());
   }
 
   @Test
@@ -126,18 +123,6 @@ class FullScalePlacementTest {
     assertThat((long) master.recoveryCount).isEqualTo(moveCount);
   }
 
-  @Test
-  void splitsMergedGroupsOnceTheirShardsHaveGrown() {
-    Cluster cluster = createCluster("grid", 850, 1);
-    ModelMaster master = cluster.master();
-    cluster.traffic().runSeconds(master, 200);
-    assertThat(Placements.findMaxGroupSize(master.getState())).isGreaterThanOrEqualTo(20);
-
-    new ZipfTraffic(cluster.traffic().indices(), FULL_SHARD_SIZE).runSeconds(master, 300);
-
-    assertThat(Placements.findMaxGroupSize(master.getState())).isLessThan(20);
-  }
-
   private static LayoutResult measureLayout(String layout, boolean withLoadReports) {
     return measureLayout(layout, createCluster(layout), withLoadReports);
   }
@@ -151,7 +136,7 @@ class FullScalePlacementTest {
       cluster.traffic().runSeconds(master, 60);
       assertThat(master.getState().version()).isEqualTo(settledVersion);
     }
-    if (layout.equals("grid")) {
+    if (layout.equals("grid") && cluster.traffic().documentsPerShard() == FULL_SHARD_SIZE) {
       assertThat(Placements.countRepeatedPairs(master.getState())).isZero();
     }
     ZipfTraffic.Outcome steady = cluster.traffic().measureLoad(master.getState());
@@ -166,7 +151,7 @@ class FullScalePlacementTest {
           Math.max(maxLoadAfterLoss, cluster.traffic().measureLoad(loss.getState()).maxLoad());
     }
     System.out.printf(
-        "%s, load-sized %s: fan-out %.1f, load mean %.1f max %.1f, hottest host %.1f, after losing one of the 5 hottest nodes %.1f, %d moves, %d to %d copies a node, %d repeated pairs%n",
+        "%s, load-sized %s: fan-out %.1f, load mean %.2f max %.2f, hottest host %.2f, after losing one of the 5 hottest nodes %.2f, %d moves, %d to %d copies a node, %d repeated pairs%n",
         layout,
         withLoadReports,
         steady.meanFanOut(),
@@ -188,17 +173,9 @@ class FullScalePlacementTest {
   private static Cluster createCluster(String layout, int documentsPerShard, int nodesPerHost) {
     ModelMaster master = new ModelMaster(1);
     master.putClusterSetting(ClusterSettings.LAYOUT.key(), layout);
-    master.addNodes(400, 3, nodesPerHost);
-    long startNanos = System.nanoTime();
-    List<IndexUuid> indices = new ArrayList<>();
-    for (int i = 0; i < 120; i++) {
-      indices.add(master.createIndex("listings-" + i, 100, 1));
-    }
-    System.out.printf(
-        "%s: placed 24,000 copies in %d ms%n",
-        layout, Nanos.toMillis(System.nanoTime() - startNanos));
+    TrafficCluster cluster =
+        TrafficCluster.createCluster(master, 400, nodesPerHost, documentsPerShard);
     assertThat(Placements.isComplete(master.getState())).isTrue();
-    Collections.shuffle(indices, new SplittableRandom(1));
-    return new Cluster(master, new ZipfTraffic(indices, documentsPerShard));
+    return new Cluster(master, cluster.traffic());
   }
 }

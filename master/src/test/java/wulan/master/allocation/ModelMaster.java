@@ -44,6 +44,7 @@ import wulan.state.StateDelta;
 import wulan.state.admin.CapacityReport;
 import wulan.state.admin.MetadataRequest;
 import wulan.state.index.CreateIndexRequest;
+import wulan.state.index.IndexSettings;
 import wulan.state.node.NodeInfo;
 import wulan.state.node.NodeReport;
 import wulan.state.settings.Settings;
@@ -68,6 +69,8 @@ public final class ModelMaster implements MasterContext, Scheduler {
   private long nowNanos = 1;
   private int nodeSequence;
   private final Map<NodeId, Machine> machines = new HashMap<>();
+  private final Map<IndexUuid, Double> writeCounts = new HashMap<>();
+  private final Map<IndexUuid, Long> bytesByIndex = new HashMap<>();
   private long shardBytes;
   private int elapsedSeconds;
 
@@ -75,6 +78,9 @@ public final class ModelMaster implements MasterContext, Scheduler {
 
   /** What every node reports. */
   long medianSearchNanos;
+
+  /** These nodes report a median search latency of 1 s instead. */
+  final Set<NodeId> slowNodeIds = new TreeSet<>();
 
   /** How many copies were added to shards that already had a primary. */
   int recoveryCount;
@@ -173,6 +179,16 @@ public final class ModelMaster implements MasterContext, Scheduler {
     shardBytes = bytes;
   }
 
+  /** Overrides {@link #setShardBytes(long)} for {@code index}. */
+  void setShardBytes(IndexUuid index, long bytes) {
+    bytesByIndex.put(index, bytes);
+  }
+
+  /** Executes {@code writeCount} writes on each shard of {@code index}. */
+  void addWrites(IndexUuid index, double writeCount) {
+    writeCounts.merge(index, writeCount, Double::sum);
+  }
+
   public void setDiskUsage(NodeInfo node, int usedPercent) {
     reports.put(node.getId(), new NodeReport(0, 0, new Disk.Usage(100, 100 - usedPercent)));
   }
@@ -191,6 +207,18 @@ public final class ModelMaster implements MasterContext, Scheduler {
     executeRequest(
         new CreateIndexRequest(uuid, name, settings, Json.parseJson(mapping), List.of()));
     return uuid;
+  }
+
+  /** Creates 100 shards with one replica in groups of 10, whose size is then no longer fixed. */
+  IndexUuid createGridIndex(String name) {
+    String key = IndexSettings.GROUP_SIZE.key();
+    IndexUuid index =
+        createIndex(
+            name,
+            Settings.EMPTY.withSetting(IndexSettings.SHARD_COUNT.key(), 100).withSetting(key, 10),
+            "{}");
+    putIndexSetting(index, key, 0);
+    return index;
   }
 
   public void putClusterSetting(String key, Object value) {
@@ -253,6 +281,18 @@ public final class ModelMaster implements MasterContext, Scheduler {
     }
   }
 
+  /** Lets time pass until the state has not changed for longer than a round of planning. */
+  void runUntilSettled() {
+    for (int round = 0; round < 100; round++) {
+      long version = state.version();
+      runSeconds(20);
+      if (state.version() == version) {
+        return;
+      }
+    }
+    throw new AssertionError("the placement still changes after 2,000 s");
+  }
+
   NodeInfo createProcess(NodeInfo node, NodeId nodeId) {
     return new NodeInfo(
         new NodeIdentity(nodeId, Ids.generateId(random), node.getAddress()),
@@ -278,12 +318,16 @@ public final class ModelMaster implements MasterContext, Scheduler {
   /** Sends the report of each node, and executes the hand-overs that the responses ask for. */
   private void reportCapacities() {
     Map<NodeId, Map<ShardId, Long>> sizesByNode = new HashMap<>();
-    for (ShardId shardId : shardBytes == 0 ? List.<ShardId>of() : state.listShardIds()) {
+    Map<NodeId, Map<ShardId, Long>> maxSeqNosByNode = new HashMap<>();
+    for (ShardId shardId : state.listShardIds()) {
       ShardCopy primary = requireNonNull(state.getShard(shardId)).findActivePrimary(state);
       if (primary != null) {
         sizesByNode
             .computeIfAbsent(primary.nodeId(), _ -> new HashMap<>())
-            .put(shardId, shardBytes);
+            .put(shardId, bytesByIndex.getOrDefault(shardId.index(), shardBytes));
+        maxSeqNosByNode
+            .computeIfAbsent(primary.nodeId(), _ -> new HashMap<>())
+            .put(shardId, writeCounts.getOrDefault(shardId.index(), 0.0).longValue());
       }
     }
     Map<ShardId, Long> successors = new TreeMap<>();
@@ -293,8 +337,10 @@ public final class ModelMaster implements MasterContext, Scheduler {
         CapacityReport report =
             new CapacityReport(
                 machine == null ? 1 : machine.processorCount,
-                medianSearchNanos,
-                sizesByNode.getOrDefault(node.getId(), Map.of()));
+                slowNodeIds.contains(node.getId()) ? Nanos.ofSeconds(1) : medianSearchNanos,
+                sizesByNode.getOrDefault(node.getId(), Map.of()),
+                Map.of(),
+                maxSeqNosByNode.getOrDefault(node.getId(), Map.of()));
         successors.putAll(queryMaster(node.identity(), report).successorsByShard());
       }
     }

@@ -156,9 +156,10 @@ class MoveControlTest {
 
   private ZipfTraffic createBusyCluster() {
     master.addNodes(60, 1);
+    master.setShardBytes(1 << 30);
     List<IndexUuid> indices = new ArrayList<>();
     for (int i = 0; i < 18; i++) {
-      indices.add(master.createIndex("listings-" + i, 100, 1));
+      indices.add(master.createGridIndex("listings-" + i));
     }
     return new ZipfTraffic(indices, 170_000);
   }

@@ -17,7 +17,9 @@ import wulan.state.node.NodeInfo;
 class MovePacingTest {
   private static final int REQUESTS_PER_SECOND = 10_000;
 
-  private final TrafficCluster cluster = TrafficCluster.createCluster(80, 1, 0);
+  /** Empty shards, in the grid of large ones. */
+  private final TrafficCluster cluster = TrafficCluster.createGridCluster(80, 1, 0);
+
   private final ModelMaster master = cluster.master();
   private final List<NodeInfo> zoneNodes = cluster.listZoneNodes("zone-0");
 

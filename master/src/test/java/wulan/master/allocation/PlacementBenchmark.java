@@ -70,7 +70,7 @@ class PlacementBenchmark {
     ZipfTraffic.Outcome outcome = cluster.measureLoad();
     System.out.printf(
         Locale.ROOT,
-        "%s: %d moves, %d hand-overs, fan-out %.1f, mean load %.1f, hottest node %.2f x, after a loss %.2f x, hottest host %.0f, %d repeated pairs, longest batch %.0f ms of CPU%n",
+        "%s: %d moves, %d hand-overs, fan-out %.1f, mean load %.2f, hottest node %.2f x, after a loss %.2f x, hottest host %.2f, %d repeated pairs, longest batch %.0f ms of CPU%n",
         name,
         moveCount,
         master.handOverCount,

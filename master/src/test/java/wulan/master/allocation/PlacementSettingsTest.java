@@ -174,7 +174,7 @@ class PlacementSettingsTest {
   @Test
   void loweredLimitMovesOnlyTheExcess() {
     master.addNodes(40, 1);
-    IndexUuid index = master.createIndex("listings", 40, 1);
+    IndexUuid index = createIndex(40, IndexSettings.GROUP_SIZE.key(), 4);
     master.putClusterSetting(ClusterSettings.REBALANCE_ENABLE.key(), "none");
     assertThat(findMaxGroupSize(master.getState())).isEqualTo(4);
 

@@ -27,13 +27,35 @@ record TrafficCluster(ModelMaster master, List<NodeInfo> nodes, ZipfTraffic traf
   private static final long DOCUMENT_BYTES = 7000;
 
   static TrafficCluster createCluster(int nodeCount, int nodesPerHost, int documentsPerShard) {
+    return createCluster(new ModelMaster(1), nodeCount, nodesPerHost, documentsPerShard);
+  }
+
+  /** Has the grids that an earlier release gives to small shards, and keeps them until traffic. */
+  static TrafficCluster createGridCluster(int nodeCount, int nodesPerHost, int documentsPerShard) {
     ModelMaster master = new ModelMaster(1);
+    List<NodeInfo> nodes = master.addNodes(nodeCount, 3, nodesPerHost);
+    List<IndexUuid> indices = new ArrayList<>();
+    for (int i = 0; i < nodeCount * 60 / 200; i++) {
+      indices.add(master.createGridIndex("listings-" + i));
+    }
+    master.setShardBytes(documentsPerShard * DOCUMENT_BYTES);
+    Collections.shuffle(indices, new SplittableRandom(1));
+    return new TrafficCluster(master, nodes, new ZipfTraffic(indices, documentsPerShard));
+  }
+
+  /**
+   * The shards have reached their size before the traffic, and the moves for that are forgotten.
+   */
+  static TrafficCluster createCluster(
+      ModelMaster master, int nodeCount, int nodesPerHost, int documentsPerShard) {
     master.setShardBytes(documentsPerShard * DOCUMENT_BYTES);
     List<NodeInfo> nodes = master.addNodes(nodeCount, 3, nodesPerHost);
     List<IndexUuid> indices = new ArrayList<>();
     for (int i = 0; i < nodeCount * 60 / 200; i++) {
       indices.add(master.createIndex("listings-" + i, 100, 1));
     }
+    master.runUntilSettled();
+    master.recoveryCount = 0;
     Collections.shuffle(indices, new SplittableRandom(1));
     return new TrafficCluster(master, nodes, new ZipfTraffic(indices, documentsPerShard));
   }

@@ -16,14 +16,19 @@ import wulan.state.ClusterState;
 import wulan.state.admin.SearchLoadReport;
 import wulan.state.node.NodeInfo;
 
-/** Searches over whole indices, of which the one at position n gets a share proportional to 1/n. */
-record ZipfTraffic(List<IndexUuid> indices, int documentsPerShard) {
-  private static final double SEARCHES_PER_SECOND = 25_000;
+/**
+ * Searches over whole indices and writes at the site's mix, of which the index at position n gets a
+ * share proportional to 1/n.
+ */
+record ZipfTraffic(List<IndexUuid> indices, int documentsPerShard, double searchesPerSecond) {
+  private static final double PEAK_SEARCHES_PER_SECOND = 25_000;
+  private static final double WRITES_PER_SEARCH = 2.4;
 
-  /**
-   * The outcome of the traffic. Loads are shard searches plus the cost of node requests, in
-   * thousands a second.
-   */
+  ZipfTraffic(List<IndexUuid> indices, int documentsPerShard) {
+    this(indices, documentsPerShard, PEAK_SEARCHES_PER_SECOND);
+  }
+
+  /** The outcome of the traffic. Loads are the cores that {@link IndexLoad} estimates. */
   record Outcome(
       double meanFanOut,
       double meanLoad,
@@ -32,9 +37,16 @@ record ZipfTraffic(List<IndexUuid> indices, int documentsPerShard) {
       List<NodeId> nodesByLoad) {}
 
   double getRate(int position) {
-    return SEARCHES_PER_SECOND
+    return searchesPerSecond
         / (position + 1)
         / IntStream.rangeClosed(1, indices.size()).mapToDouble(rank -> 1.0 / rank).sum();
+  }
+
+  /** Returns the writes of one shard a second. */
+  private double getWriteRate(ClusterState state, int position) {
+    return WRITES_PER_SEARCH
+        * getRate(position)
+        / requireNonNull(state.getIndex(indices.get(position))).shards().size();
   }
 
   void runSeconds(ModelMaster master, int secondCount) {
@@ -49,6 +61,9 @@ record ZipfTraffic(List<IndexUuid> indices, int documentsPerShard) {
     }
     for (int second = 0; second < secondCount; second++) {
       master.queryMaster(new SearchLoadReport(counts));
+      for (int position = 0; position < indices.size(); position++) {
+        master.addWrites(indices.get(position), getWriteRate(master.getState(), position));
+      }
       master.runSeconds(1);
     }
   }
@@ -80,18 +95,16 @@ record ZipfTraffic(List<IndexUuid> indices, int documentsPerShard) {
     for (int position = 0; position < indices.size(); position++) {
       int sampleCount = 20 + 400 * sampleFactor / (position + 1);
       double sampleRate = getRate(position) / sampleCount;
+      IndexLoad sampleLoad = new IndexLoad(sampleRate, documentsPerShard, 0);
+      double writeLoad = new IndexLoad(0, 0, getWriteRate(state, position)).computeCopyLoad(1);
+      requireNonNull(state.getIndex(indices.get(position))).shards().stream()
+          .flatMap(routing -> routing.listActiveCopies(state).stream())
+          .forEach(copy -> loads.merge(copy.nodeId(), writeLoad, Double::sum));
       for (int sample = 0; sample < sampleCount; sample++) {
         Map<NodeId, Integer> cover = Placements.coverIndex(state, indices.get(position), random);
         cover.forEach(
             (node, shardCount) ->
-                loads.merge(
-                    node,
-                    sampleRate
-                        * (shardCount
-                            + SearchLoads.computeRequestCost(
-                                new SearchLoadReport.Work(1, documentsPerShard)))
-                        / 1000,
-                    Double::sum));
+                loads.merge(node, sampleLoad.computeGroupLoad(shardCount, 1), Double::sum));
         requestRate += sampleRate * cover.size();
       }
     }
@@ -107,7 +120,7 @@ record ZipfTraffic(List<IndexUuid> indices, int documentsPerShard) {
     double totalLoad = loads.values().stream().mapToDouble(Double::doubleValue).sum();
     long nodeCount = state.nodes().values().stream().filter(NodeInfo::online).count();
     return new Outcome(
-        requestRate / SEARCHES_PER_SECOND,
+        requestRate / searchesPerSecond,
         totalLoad / nodeCount,
         Collections.max(loads.values()),
         Collections.max(hostLoads.values()),

@@ -11,8 +11,8 @@ import wulan.runtime.ShardId;
 import wulan.state.admin.CapacityReport;
 
 /**
- * Tells the master the sizes of this node's primaries, and hands over those that the response
- * names. A lost report or response is made up for by the next. Data loop only.
+ * Tells the master the sizes and the progress of this node's primaries, and hands over those that
+ * the response names. A lost report or response is made up for by the next. Data loop only.
  */
 final class CapacityReporter {
   private final ReplicationContext context;
@@ -59,7 +59,11 @@ final class CapacityReporter {
       return;
     }
     Map<ShardId, Long> unassignedBytes = new TreeMap<>();
+    Map<ShardId, Long> maxSeqNos = new TreeMap<>();
     for (LocalCopy copy : copies.listCopies()) {
+      if (copy.getPrimary() != null) {
+        maxSeqNos.put(copy.shardId, copy.log.getLastSeqNo());
+      }
       if (copy.getAssignment() == null && copy.getClosedBytes() > 0) {
         unassignedBytes.put(copy.shardId, copy.getClosedBytes());
       }
@@ -69,7 +73,8 @@ final class CapacityReporter {
             context.processorCount,
             context.trafficMonitor.getMedianSearchNanos(),
             new TreeMap<>(bytesByShard),
-            unassignedBytes),
+            unassignedBytes,
+            maxSeqNos),
         CapacityReport.INTERVAL_NANOS,
         Callback.createCallback(
             response -> response.successorsByShard().forEach(this::handOverPrimary), _ -> {}));

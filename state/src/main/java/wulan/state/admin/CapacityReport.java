@@ -14,21 +14,17 @@ import wulan.runtime.network.Request;
  * @param medianSearchNanos the median latency of its recent searches, or 0 if it had few
  * @param bytesByShard the size on disk of each of its primaries
  * @param unassignedBytesByShard the size of the files that it has of shards without a copy there
+ * @param maxSeqNosByShard the highest sequence number of each of its primaries
  */
 @TypeId(6483)
 public record CapacityReport(
     int processorCount,
     long medianSearchNanos,
     Map<ShardId, Long> bytesByShard,
-    @Since(value = 5, droppable = true) Map<ShardId, Long> unassignedBytesByShard)
+    @Since(value = 5, droppable = true) Map<ShardId, Long> unassignedBytesByShard,
+    @Since(value = 5, droppable = true) Map<ShardId, Long> maxSeqNosByShard)
     implements Request<CapacityReport.Response> {
   public static final long INTERVAL_NANOS = Nanos.ofSeconds(5);
-
-  /** Describes a node without unassigned files. */
-  public CapacityReport(
-      int processorCount, long medianSearchNanos, Map<ShardId, Long> bytesByShard) {
-    this(processorCount, medianSearchNanos, bytesByShard, Map.of());
-  }
 
   /** The primaries that the node should hand over, each with its successor's allocation ID. */
   @TypeId(6484)
