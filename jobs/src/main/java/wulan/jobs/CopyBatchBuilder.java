@@ -59,6 +59,7 @@ final class CopyBatchBuilder {
   private Map<String, Set<Integer>> duplicateShards = Map.of();
   private Map<String, List<WriteItem.Orphan>> orphans = Map.of();
   private Map<String, List<Header>> copiesOfDeletedIds = Map.of();
+  private Map<String, Integer> countingShards = Map.of();
 
   CopyBatchBuilder(
       JobContext context,
@@ -77,7 +78,8 @@ final class CopyBatchBuilder {
 
   void buildBatch(JobPosition end, boolean complete, Callback<ItemBatch> callback) {
     Runnable finish = () -> callback.onSuccess(createBatch(end, complete));
-    findDuplicates(callback, () -> findOrphans(callback, () -> readCopies(callback, finish)));
+    Runnable readDeletedIds = () -> readCopies(callback, () -> findKeptCounts(callback, finish));
+    findDuplicates(callback, () -> findOrphans(callback, readDeletedIds));
   }
 
   private void findDuplicates(Callback<?> callback, Runnable nextStep) {
@@ -141,6 +143,27 @@ final class CopyBatchBuilder {
             }));
   }
 
+  private void findKeptCounts(Callback<?> callback, Runnable nextStep) {
+    new SkipCountFinder(context, jobId, source, destination.uuid())
+        .findKeptCounts(
+            entries.stream().filter(this::canLoseSkipCount).toList(),
+            JobContext.continueWith(
+                callback,
+                found -> {
+                  countingShards = found;
+                  nextStep.run();
+                }));
+  }
+
+  /** Returns whether {@code entry} has all routings of an ID that was moved and then deleted. */
+  private boolean canLoseSkipCount(Entry entry) {
+    return job.parameters().action().script() != null
+        && entry.records.stream().noneMatch(SourceRecord::isDocument)
+        && entry.records.stream().anyMatch(SourceRecord::isChanged)
+        && mayHaveOtherRouting(entry)
+        && (!entry.changes.isEmpty() || context.requireIndex(source).shardCount() == 1);
+  }
+
   private List<String> listIds(Predicate<Entry> selector) {
     return entries.stream().filter(selector).map(Entry::getId).toList();
   }
@@ -163,7 +186,8 @@ final class CopyBatchBuilder {
             false,
             duplicateShards.getOrDefault(id, Set.of()),
             orphans.getOrDefault(id, List.of()),
-            mayHaveOtherRouting(entry));
+            mayHaveOtherRouting(entry),
+ countingShards.getOrDefault(id, -1));
     List<SourceRecord> records = entry.records;
     if (entry.seqNo < 0 && !findings.duplicateShards().isEmpty()) {
       // Stored like a document that precedes the job, it makes the other one a conflict.
@@ -179,7 +203,7 @@ final class CopyBatchBuilder {
     List<JobWrite.Item> merged = new ArrayList<>(items);
     merged.removeIf(item -> formerShards.contains(item.shardNumber()));
     copyItems
-        .createItems(entry.changes, entry.seqNo, new Findings(true, Set.of(), List.of(), true))
+        .createItems(entry.changes, entry.seqNo, new Findings(true, Set.of(), List.of(), true, -1))
         .stream()
         .filter(item -> formerShards.contains(item.shardNumber()))
         .forEach(merged::add);
@@ -208,7 +232,7 @@ final class CopyBatchBuilder {
   }
 
   /** Returns null unless a reindex has written the live document {@code record}. */
-  private static VersionHistory.@Nullable Copy findCopy(Operation record) {
+  static VersionHistory.@Nullable Copy findCopy(Operation record) {
     VersionHistory history = record.history();
     return record.isDelete() || history == null ? null : history.copy();
   }

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A reindex counts each document once, also one that its script skips and that changes. */
 class ReindexSkipCountTest {
@@ -70,9 +69,6 @@ class ReindexSkipCountTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The delete of a moved document retracts the count of each of its routings.",
-      withExceptions = AssertionError.class)
   void countsASkippedDocumentThatIsThenMovedAndDeleted() throws Exception {
     writeListing(1, "a", true);
     writeListing(2, "a", true);
@@ -82,6 +78,30 @@ class ReindexSkipCountTest {
     deleteListing(1, "b");
 
     assertThat(finishJob(task).path("noops").asInt()).isEqualTo(2);
+  }
+
+  /** The script skips every listing, and the first moves through all shards before its delete. */
+  @ParameterizedTest
+  @CsvSource({"1,1,false", "1,3,true", "3,1,true", "3,2,false", "3,3,true"})
+  void keepsOneCountOfEachMovedAndDeletedListing(
+      int sourceShardCount, int copyShardCount, boolean usesVersions) throws Exception {
+    versioned = usesVersions;
+    createIndex(source, sourceShardCount);
+    createIndex(copy, copyShardCount);
+    writeListing(1, "seller-0", true);
+    for (int id = 2; id <= 9; id++) {
+      writeListing(id, "seller-" + id, true);
+    }
+    String task = startPausedJob();
+    // Listing 1 is the first of its shard, so some stream has read it under its first routing.
+    advanceJob(task, 6);
+    for (int seller = 1; seller <= 5; seller++) {
+      deleteListing(1, "seller-" + (seller - 1));
+      writeListing(1, "seller-" + seller, true);
+    }
+    deleteListing(1, "seller-5");
+
+    assertThat(finishJob(task).path("noops").asInt()).isEqualTo(9);
   }
 
   @Test

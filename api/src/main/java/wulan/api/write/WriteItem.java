@@ -169,7 +169,7 @@ public record WriteItem(String id, @Nullable String routing, Action action, Cond
    * @param omittedValues the large values for which the source has placeholders, and which the
    *     shard takes from its live document
    * @param duplicate whether the source has a second document with this ID for the same shard. In
-   *     an item without a document, whether the job can have read the ID under another routing
+   *     an item without a document, whether another item or a copy can keep the ID's count
    * @param orphan null unless the job has found one with this ID in the shard
    */
   @TypeId(6)

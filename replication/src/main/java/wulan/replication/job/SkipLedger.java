@@ -1,5 +1,7 @@
 package wulan.replication.job;
 
+import static wulan.engineapi.store.JobRecordIds.COUNTED_ROUTING;
+
 import java.io.IOException;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -10,6 +12,9 @@ import wulan.engineapi.store.StoredDocument;
 import wulan.replication.job.CursorRecord.Outcome;
 import wulan.replication.version.CopyDecision;
 import wulan.replication.version.CopyDecision.Counting;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * Counts each document that the script of a reindex skips once, although the job reads it again
@@ -21,9 +26,6 @@ import wulan.replication.version.CopyDecision.Counting;
  * precede the operation of its item in the log, and be repeated after a failover.
  */
 final class SkipLedger {
-  /** The routing of a tombstone whose document is counted. */
-  private static final String COUNTED = "counted";
-
   /** Maps the lowest source sequence number, -1, to the lowest version of a record. */
   private static final long VERSION_OFFSET = 2;
 
@@ -53,7 +55,8 @@ final class SkipLedger {
     WriteItem.Merged copy = (WriteItem.Merged) item.condition();
     boolean hasDocument = item.action() instanceof WriteItem.Index;
     if (!hasDocument && !copy.moved() && !copy.duplicate()) {
-      return; // A document that was only deleted keeps its one count.
+      keepOneCount(item, copy);
+      return;
     }
     for (WriteItem.RoutingDelete delete : copy.deletes()) {
       if (delete.sourceSeqNo() >= 0
@@ -75,6 +78,25 @@ final class SkipLedger {
     }
   }
 
+  /** A deleted document keeps the count of its record with the lowest ID, and loses the others. */
+  private void keepOneCount(WriteItem item, WriteItem.Merged copy) throws IOException {
+    if (copy.deletes().size() < 2) {
+      return;
+    }
+    SortedMap<String, Long> countedSeqNosById = new TreeMap<>();
+    for (WriteItem.RoutingDelete delete : copy.deletes()) {
+      String recordId = createId(item, delete.routing());
+      StoredDocument record = resolver.findRecord(recordId);
+      if (delete.sourceSeqNo() >= 0 && record != null && COUNTED_ROUTING.equals(record.routing())) {
+        countedSeqNosById.put(recordId, delete.sourceSeqNo());
+      }
+    }
+    countedSeqNosById.pollFirstEntry();
+    for (Map.Entry<String, Long> surplus : countedSeqNosById.entrySet()) {
+      updateRecord(surplus.getKey(), surplus.getValue(), false);
+    }
+  }
+
   /** Returns whether the job has copied, and so counted, an earlier version of the document. */
   private boolean isCountedCopy(WriteItem.Merged copy, @Nullable StoredDocument live) {
     return copy.sourceSeqNo() >= 0
@@ -87,7 +109,7 @@ final class SkipLedger {
   /** Only a document that has changed during the job can have been read before. */
   private void retractSkip(String recordId, long sourceSeqNo) throws IOException {
     StoredDocument record = sourceSeqNo < 0 ? null : resolver.findRecord(recordId);
-    if (record != null && COUNTED.equals(record.routing())) {
+    if (record != null && COUNTED_ROUTING.equals(record.routing())) {
       resolver.appendRecord(recordId, null, record.version());
       writeListener.accept(Outcome.EXCLUSION_RETRACTED);
     }
@@ -99,8 +121,8 @@ final class SkipLedger {
     if (record != null && record.version() >= version) {
       return;
     }
-    resolver.appendRecord(recordId, counted ? COUNTED : null, version);
-    boolean wasCounted = record != null && COUNTED.equals(record.routing());
+    resolver.appendRecord(recordId, counted ? COUNTED_ROUTING : null, version);
+    boolean wasCounted = record != null && COUNTED_ROUTING.equals(record.routing());
     writeListener.accept(
         counted == wasCounted
             ? Outcome.UNCOUNTED
@@ -108,12 +130,6 @@ final class SkipLedger {
   }
 
   private String createId(WriteItem item, @Nullable String routing) {
-    return JobRecordIds.SKIP_ID_PREFIX
-        + batch.jobId()
-        + ":"
-        + Objects.requireNonNull(batch.source()).index()
-        + ":"
-        + (routing == null ? ":" : routing.length() + ":" + routing)
-        + item.id();
+    return JobRecordIds.createSkipId(batch.jobId(), Objects.requireNonNull(batch.source()).index(), routing, item.id());
   }
 }
