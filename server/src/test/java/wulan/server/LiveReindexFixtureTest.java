@@ -42,14 +42,29 @@ class LiveReindexFixtureTest {
     }
 
     @Test
-    @ExpectedToFail(
-        value = "A snapshot of 0.4.0 holds the incomplete destination as an ordinary index.",
-        withExceptions = AssertionError.class)
     void restoresNoIncompleteDestination() {
       cluster.sendRequest("POST", RESTORE_PATH, "{\"indices\":\"live-2\"}");
 
       TestCluster.Response response = cluster.sendRequest("GET", "/live-2/_count", null);
       assertThat(response.status()).as("%s", response.body()).isEqualTo(404);
+    }
+
+    @Test
+    void omitsTheIncompleteDestinationFromAPattern() {
+      cluster.sendOk("DELETE", "/live-1", null);
+
+      cluster.sendExpecting(200, "POST", RESTORE_PATH, "{'indices':'live-*'}");
+
+      cluster.sendExpecting(200, "GET", "/live-1", null);
+      cluster.sendExpecting(404, "GET", "/live-2", null);
+    }
+
+    @Test
+    void restoresTheIncompleteDestinationOnRequest() {
+      cluster.sendExpecting(200, "POST", RESTORE_PATH, "{'indices':'live-2','partial':true}");
+
+      cluster.waitForGreen();
+      assertThat(cluster.sendOk("GET", "/live-2/_count", null).path("count").asInt()).isEqualTo(2);
     }
   }
 

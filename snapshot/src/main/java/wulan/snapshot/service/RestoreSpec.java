@@ -71,6 +71,10 @@ public record RestoreSpec(
     RandomGenerator random = new SplittableRandom(runId);
     SortedMap<IndexUuid, BackupRun.RestoredIndex> restored = new TreeMap<>();
     SortedMap<String, IndexMetadata> indices = new TreeMap<>();
+    // The previous release, which a node can still run, cannot serve an index of a later format.
+    IncompleteDestinations.ContentReader reader =
+        index -> repository.readIndex(contentName, index.uuid(), state.getEncodingVersion());
+    IncompleteDestinations incompleteDestinations = new IncompleteDestinations(entry, reader);
     for (SnapshotEntry.Index index : entry.indices()) {
       if (!selectsIndex.test(index.name())) {
         continue;
@@ -80,13 +84,22 @@ public record RestoreSpec(
             "index [%s] wasn't fully snapshotted; restore another snapshot, or set partial=true to start its missing shards empty"
                 .formatted(index.name()));
       }
-      // The previous release, which a node can still run, cannot serve an index of a later format.
-      IndexContent content =
-          repository.readIndex(contentName, index.uuid(), state.getEncodingVersion());
+      IndexContent content = reader.readIndex(index);
       if (content.metadata() == null) {
         throw createFailure(
             repository,
             "index [" + index.name() + "] was deleted while the snapshot ran; exclude it");
+      }
+      boolean isNamed = requiredNames.contains(index.name());
+      if (!(isNamed && partial)
+          && incompleteDestinations.containsIndex(content.metadata(), content.shards())) {
+        if (isNamed) {
+          throw createFailure(
+              repository,
+              "index [%s] was the incomplete destination of a live reindex; restore its source, or set partial=true to get the documents that it had"
+                  .formatted(index.name()));
+        }
+        continue;
       }
       IndexMetadata metadata =
           defineIndex(content.metadata(), new IndexUuid(Ids.generateId(random)));

@@ -1,0 +1,88 @@
+package wulan.snapshot.service;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wulan.snapshot.repository.Repository;
+import wulan.snapshot.repository.RepositoryFormat.IndexContent;
+import wulan.snapshot.repository.SnapshotEntry;
+import wulan.state.backup.ShardOutcome;
+import wulan.state.index.IndexMetadata;
+import wulan.state.job.IndexSwap;
+import wulan.state.job.IndexSwap.Phase;
+import wulan.runtime.disk.CorruptDataException;
+import java.nio.file.NoSuchFileException;
+
+/**
+ * Recognizes the indices of one snapshot that a live reindex was still filling. A snapshot has the
+ * aliases of its start, but the rest of the metadata of its end. Blocks; used by one thread.
+ */
+final class IncompleteDestinations {
+  /** Bounds the failovers of a destination's shard during one job. */
+  private static final long MAX_TERM_DISTANCE = 100;
+
+  private final SnapshotEntry entry;
+  private final ContentReader reader;
+  private @Nullable List<IndexSwap> laterSwaps;
+
+  /** Reads an index of the snapshot from its {@link Repository}. */
+  interface ContentReader {
+    IndexContent readIndex(SnapshotEntry.Index index) throws IOException;
+  }
+
+  IncompleteDestinations(SnapshotEntry entry, ContentReader reader) {
+    this.entry = entry;
+    this.reader = reader;
+  }
+
+  /**
+   * A job that has ended during the snapshot has left its record only on its source. The
+   * destination then had no alias at the start, and has the job's first primary term.
+   */
+  boolean containsIndex(IndexMetadata metadata, List<ShardOutcome> shards) throws IOException {
+    IndexSwap swap = metadata.swap();
+    if (swap != null && swap.phase() == Phase.FILLING) {
+      return true;
+    } else if (swap != null && swap.phase() == Phase.OPENING) {
+      return swap.version() > entry.startVersion();
+    } else if (!metadata.aliases().isEmpty()
+        || shards.stream().allMatch(shard -> shard.lastTerm() <= MAX_TERM_DISTANCE)) {
+      return false;
+    }
+    for (IndexSwap later : listLaterSwaps()) {
+      for (ShardOutcome shard : shards) {
+        long distance = shard.lastTerm() - later.minPrimaryTerm();
+        if (distance >= 0 && distance <= MAX_TERM_DISTANCE) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Returns the swaps that have replaced an index of the snapshot after its start. */
+  private List<IndexSwap> listLaterSwaps() throws IOException {
+    if (laterSwaps == null) {
+      List<IndexSwap> swaps = new ArrayList<>();
+      for (SnapshotEntry.Index index : entry.indices()) {
+        IndexSwap swap = findSwap(index);
+        if (swap != null && swap.phase() == Phase.REPLACED && swap.version() > entry.startVersion()) {
+          swaps.add(swap);
+        }
+      }
+      laterSwaps = swaps;
+    }
+    return laterSwaps;
+  }
+
+  /** The damage of one index must not prevent the restore of another. */
+  private @Nullable IndexSwap findSwap(SnapshotEntry.Index index) throws IOException {
+    try {
+      IndexMetadata metadata = reader.readIndex(index).metadata();
+      return metadata == null ? null : metadata.swap();
+    } catch (CorruptDataException | NoSuchFileException _) {
+      return null;
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package wulan.snapshot.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.TreeMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.Json;
+import wulan.snapshot.repository.RepositoryFormat.IndexContent;
+import wulan.snapshot.repository.SnapshotEntry;
+import wulan.state.backup.ShardOutcome;
+import wulan.state.index.IndexMetadata;
+import wulan.state.job.IndexSwap;
+import wulan.state.job.IndexSwap.Phase;
+import wulan.state.mapping.Mapping;
+import wulan.state.settings.Settings;
+
+class IncompleteDestinationsTest {
+  private static final long START_VERSION = 50;
+  private static final long FIRST_TERM = 1_800_000_000_000L;
+
+  /** The phases are those at the end of the snapshot, and began in {@code swapVersion}. */
+  @ParameterizedTest
+  @CsvSource({
+    "FOLLOWED, FILLING, 40, 0, true",
+    "REPLACED, OPENING, 51, 0, true",
+    "REPLACED, OPENING, 50, 0, false",
+    "REPLACED, , 51, 2, true",
+    "REPLACED, , 50, 2, false",
+    "REPLACED, , 51, -1, false",
+    "REPLACED, , 51, 5000, false"
+  })
+  void recognizesADestinationWhoseSwapFollowsTheStart(
+      Phase sourcePhase, Phase phase, long swapVersion, long termDistance, boolean expected)
+      throws IOException {
+    IndexMetadata source = createIndex(1, new IndexSwap(7, sourcePhase, swapVersion, FIRST_TERM));
+    IndexMetadata destination =
+        createIndex(2, phase == null ? null : new IndexSwap(7, phase, swapVersion, FIRST_TERM));
+    List<SnapshotEntry.Index> indices =
+        List.of(new SnapshotEntry.Index(source.uuid(), source.name(), 1, 0));
+    IncompleteDestinations destinations =
+        new IncompleteDestinations(
+            new SnapshotEntry(
+                1, 1, "during", 1, START_VERSION, 0, null, false, Json.createObject(), indices, null, 0),
+            _ -> new IndexContent(source, List.of()));
+
+    assertThat(destinations.containsIndex(destination, createShards(FIRST_TERM + termDistance)))
+        .isEqualTo(expected);
+    assertThat(destinations.containsIndex(source, createShards(1))).isFalse();
+  }
+
+  private static List<ShardOutcome> createShards(long lastTerm) {
+    ShardOutcome.Size size = ShardOutcome.Size.ZERO;
+    return List.of(new ShardOutcome("manifest", lastTerm, size, size, 0, 0, null));
+  }
+
+  private static IndexMetadata createIndex(long id, IndexSwap swap) {
+    return new IndexMetadata(
+            new IndexUuid(id), "listings-" + id, 1, 0, Settings.EMPTY, Mapping.EMPTY, new TreeMap<>())
+        .withSwap(swap);
+  }
+}
