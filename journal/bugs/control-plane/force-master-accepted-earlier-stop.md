@@ -6,8 +6,12 @@
 
 **Fix.** It no longer does if the master has announced its stop while another voter was running and not stopping.
 
-**Still open.** If all three stop and the cluster later goes on without the last one, or its disk is a backup from that stop, the disk is the same as after a correct stop. (In two attempts, the other two could not vote without it, because they lacked its witness marks; so the test uses a backup.) Only the other disks show the difference, and the command does not read them.
+A backup from a correct stop has the same bytes as the original, although the cluster can have run since. So each start of a master creates an empty file and records its `ctime` (`DirectoryStamp`), which `cp`, `rsync` and `tar` cannot keep.
+The command needs `--accept-data-loss` unless the two agree. The inode number was rejected, because a restore in place keeps it. A probe of the other masters' addresses finds nothing once they have stopped.
 
-**Cost.** The second of three masters to stop needs `--accept-data-loss`.
+**What cannot be fixed.** A snapshot of the whole file system keeps the `ctime` too. Every input of the command is then that of a correct stop, which it must accept. Only another machine can know of the later changes, and a data node that does refuses the master.
+This is the stated limit of a sole master's disk.
 
-**Test.** `MasterReductionTest.forceMasterRefusesAMasterThatStoppedBeforeAnother`. `forceMasterRefusesAnOutdatedDiskOfTheLastMaster` is expected to fail.
+**Cost.** The second of three masters to stop needs `--accept-data-loss`. After a copy, a `chown -R` or a last start by 0.4.0, the masters must be started and stopped once more.
+
+**Test.** `MasterReductionTest.forceMasterRefusesAMasterThatStoppedBeforeAnother` and `forceMasterRefusesAnOutdatedDiskOfTheLastMaster`.

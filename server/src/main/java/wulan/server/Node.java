@@ -30,6 +30,7 @@ import wulan.server.security.SecurityDirectory;
 import wulan.transport.ChannelSecurity;
 import wulan.transport.EventLoops;
 import wulan.transport.LoopScheduler;
+import wulan.server.runtime.DirectoryStamp;
 
 /** A running node: its runtime, its modules and its two ports. */
 public final class Node implements Closeable {
@@ -64,6 +65,9 @@ public final class Node implements Closeable {
             security == null ? ChannelSecurity.PLAINTEXT : security,
             options.sockets,
             haltAction);
+    if (options.isMasterEligible() && !options.isTemporary()) {
+      DirectoryStamp.writeStamp(options.dataDirectory);
+    }
     if (options.ownsProcess) {
       HeapMonitor.startMonitor(runtime.getMemory().guard);
     }

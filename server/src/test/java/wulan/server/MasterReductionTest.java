@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.runtime.network.NodeAddress;
+import java.nio.file.Files;
 
 /** Three masters, node-0 to node-2, become one. */
 class MasterReductionTest {
@@ -63,9 +64,6 @@ class MasterReductionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A disk does not show that the masters have formed a quorum again.",
-      withExceptions = AssertionError.class)
   void forceMasterRefusesAnOutdatedDiskOfTheLastMaster(@TempDir Path directory) throws Exception {
     try (TestCluster started = new TestCluster(directory, MASTER_COUNT + 1)) {
       cluster = started;
@@ -83,6 +81,19 @@ class MasterReductionTest {
               Wulan.createCommandLine()
                   .execute("admin", "force-master", "--data-dir", backup.toString()))
           .isOne();
+
+      // The backup overwrites the files in place, so each keeps its inode.
+      stopMasters();
+      try (Stream<Path> files = Files.walk(backup)) {
+        for (Path file : files.filter(Files::isRegularFile).toList()) {
+          Path target = cluster.getDataDirectory(2).resolve(backup.relativize(file));
+          Files.createDirectories(target.getParent());
+          Files.write(target, Files.readAllBytes(file));
+          Files.setLastModifiedTime(target, Files.getLastModifiedTime(file));
+        }
+      }
+      assertThat(forceMaster(2)).isOne();
+      assertThat(forceMaster(2, "--accept-data-loss")).isZero();
     }
   }
 

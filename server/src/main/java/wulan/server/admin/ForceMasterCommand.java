@@ -11,6 +11,7 @@ import wulan.master.service.StoredState;
 import wulan.runtime.NodeId;
 import wulan.server.runtime.DataDirectory;
 import wulan.state.ClusterState;
+import wulan.server.runtime.DirectoryStamp;
 
 /**
  * Reduces the masters to one, or recovers a cluster whose majority of master disks is destroyed.
@@ -96,6 +97,11 @@ final class ForceMasterCommand implements Callable<Integer> {
           "this directory does not show that its master was the last of several to stop, so it can"
               + " lack acknowledged changes; nothing was changed. Start the masters, and stop the"
               + " others with SIGTERM first. If their disks are gone, pass --accept-data-loss");
+    } else if (!lossAccepted && !DirectoryStamp.isOriginal(path)) {
+      throw new IllegalArgumentException(
+          "this directory can be a copy or a restored backup, so the masters can have acknowledged"
+              + " later changes; nothing was changed. Start all masters, stop this one last, and"
+              + " repeat the command. If the other disks are gone, pass --accept-data-loss");
     }
   }
 }
