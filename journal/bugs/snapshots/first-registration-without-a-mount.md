@@ -6,10 +6,11 @@
 
 **Cause.** A bare mount point looks like a local directory.
 
-**Fix.** Before it creates a register, `FileBlobStore` compares `/etc/fstab` with `/proc/self/mounts`, and fails if the declared file system is absent. Refusing every location on the file system of the data directory was rejected, because a single machine and every trial use one.
+**Fix.** Before it creates a register, `FileBlobStore` compares `/etc/fstab` and the mount units in `/etc/systemd/system` and `/run/systemd/system` with `/proc/self/mounts`, and fails if the declared file system is absent. Refusing every location on the file system of the data directory was rejected, because a single machine and every trial use one.
 
-**What remains.** A mount that only a systemd unit or a manual command makes is declared nowhere that the node reads.
+**What cannot be fixed.** A mount that only a manual command or a script makes exists nowhere until it is made. The directory, the mount tables and the request are then exactly those of a first repository on a local disk, which must succeed.
+A second node tells the two apart, because the verification requires all nodes to read one root. Once the mount appears, every request fails for the missing root.
 
-**Cost.** Two small files are read when a register is created; not measured.
+**Cost.** A few small files are read when a register is created; not measured.
 
-**Tests.** `BlobStoreTest.startsNoRepositoryInABareMountPoint`.
+**Tests.** `BlobStoreTest.startsNoRepositoryInABareMountPoint` and `startsNoRepositoryInTheBareMountPointOfASystemdUnit`. `startsNoRepositoryInAnUndeclaredMountPoint` is expected to fail.

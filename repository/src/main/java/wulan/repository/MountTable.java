@@ -8,39 +8,61 @@ import java.util.Comparator;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.List;
+import java.nio.file.DirectoryStream;
 
 /**
  * Tells a bare mount point from a local directory. Both files have the format of fstab(5).
  *
  * @param declaredMounts lists the file systems that the machine should have
  * @param activeMounts lists those that it has
+ * @param unitDirectories have the systemd units that declare further file systems
  */
-record MountTable(Path declaredMounts, Path activeMounts) {
+record MountTable(Path declaredMounts, Path activeMounts, List<Path> unitDirectories) {
   static final MountTable SYSTEM =
-      new MountTable(Path.of("/etc/fstab"), Path.of("/proc/self/mounts"));
+      new MountTable(Path.of("/etc/fstab"), Path.of("/proc/self/mounts"), List.of(Path.of("/etc/systemd/system"), Path.of("/run/systemd/system")));
 
   private static final Pattern ENTRY = Pattern.compile("(?m)^[ \\t]*[^#\\s]\\S*[ \\t]+(/\\S+)");
+  private static final Pattern UNIT_ENTRY = Pattern.compile("(?m)^[ \\t]*Where[ \\t]*=[ \\t]*(/.*\\S)");
   private static final Pattern OCTAL_ESCAPE = Pattern.compile("\\\\([01][0-7]{2})");
 
   /** Throws if the real path {@code directory} belongs on a file system that is not mounted. */
   void checkMounted(Path directory) throws IOException {
-    if (!Files.isReadable(declaredMounts) || !Files.isReadable(activeMounts)) {
+    if (!Files.isReadable(activeMounts)) {
       return;
     }
-    Optional<String> declared = findMountPoint(declaredMounts, directory);
-    int activeLength = findMountPoint(activeMounts, directory).orElse("").length();
+    int activeLength = findMountPoint(activeMounts, ENTRY, directory).orElse("").length();
+    checkDeclaration(declaredMounts, ENTRY, directory, activeLength);
+    for (Path unitDirectory : unitDirectories) {
+      if (Files.isDirectory(unitDirectory) && Files.isReadable(unitDirectory)) {
+        try (DirectoryStream<Path> units = Files.newDirectoryStream(unitDirectory, "*.mount")) {
+          for (Path unit : units) {
+            checkDeclaration(unit, UNIT_ENTRY, directory, activeLength);
+          }
+        }
+      }
+    }
+  }
+
+  /** {@code activeLength} is that of the innermost active mount point of {@code directory}. */
+  private static void checkDeclaration(Path file, Pattern entryPattern, Path directory, int activeLength)
+      throws IOException {
+    if (!Files.isRegularFile(file) || !Files.isReadable(file)) {
+      return;
+    }
+    Optional<String> declared = findMountPoint(file, entryPattern, directory);
     if (declared.isPresent() && declared.get().length() > activeLength) {
       throw new IOException(
           "%s declares a file system on %s, which is not mounted on this node"
-              .formatted(declaredMounts, declared.get()));
+              .formatted(file, declared.get()));
     }
   }
 
   /**
    * Returns the innermost mount point of {@code table} that contains {@code directory}, except /.
    */
-  private static Optional<String> findMountPoint(Path table, Path directory) throws IOException {
-    return ENTRY
+  private static Optional<String> findMountPoint(Path table, Pattern entryPattern, Path directory) throws IOException {
+    return entryPattern
         .matcher(new String(Files.readAllBytes(table), StandardCharsets.UTF_8))
         .results()
         .map(entry -> decodeEscapes(entry.group(1)).replaceAll("/+$", ""))

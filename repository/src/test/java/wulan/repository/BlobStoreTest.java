@@ -177,7 +177,7 @@ class BlobStoreTest {
         new MountTable(
             Files.writeString(
                 directory.resolve("fstab"), rootEntry + "#old " + directory + " nfs\n" + entry),
-            Files.writeString(directory.resolve("mounts"), rootEntry));
+            Files.writeString(directory.resolve("mounts"), rootEntry), List.of());
     BlobStore store = new FileBlobStore(mountPoint.resolve("market"), mounts);
 
     assertThatThrownBy(() -> store.replaceRegister("root", null, new byte[1]))
@@ -191,11 +191,30 @@ class BlobStoreTest {
   }
 
   @Test
-  @ExpectedToFail("A mount point that the file system table does not declare is a local directory.")
+  void startsNoRepositoryInTheBareMountPointOfASystemdUnit() throws IOException {
+    Path table = Files.writeString(directory.resolve("table"), "/dev/sda1 / ext4 defaults 0 1\n");
+    Path mountPoint = Files.createDirectory(directory.resolve("backups"));
+    Path units = Files.createDirectory(directory.resolve("units"));
+    Files.writeString(
+        units.resolve("backups.mount"), "[Mount]\nWhat=nas:/backups\nWhere=" + mountPoint + "\n");
+    Files.writeString(units.resolve("other.mount"), "[Mount]\n#Where=" + directory + "\n");
+    MountTable mounts =
+        new MountTable(directory.resolve("absent"), table, List.of(directory.resolve("none"), units));
+    BlobStore store = new FileBlobStore(mountPoint.resolve("market"), mounts);
+
+    assertThatThrownBy(() -> store.replaceRegister("root", null, new byte[1]))
+        .hasMessageContaining("backups.mount declares a file system on " + mountPoint);
+
+    Files.writeString(table, "nas:/backups " + mountPoint + " nfs rw 0 0\n");
+    assertThat(store.replaceRegister("root", null, new byte[1])).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("A mount point that no file of the machine declares is a local directory.")
   void startsNoRepositoryInAnUndeclaredMountPoint() throws IOException {
     Path table = Files.writeString(directory.resolve("table"), "/dev/sda1 / ext4 defaults 0 1\n");
     Path mountPoint = Files.createDirectory(directory.resolve("backups"));
-    BlobStore store = new FileBlobStore(mountPoint.resolve("market"), new MountTable(table, table));
+    BlobStore store = new FileBlobStore(mountPoint.resolve("market"), new MountTable(table, table, List.of()));
 
     assertThatThrownBy(() -> store.replaceRegister("root", null, new byte[1]))
         .hasMessageContaining("not mounted");
