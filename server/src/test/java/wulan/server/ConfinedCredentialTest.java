@@ -10,8 +10,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.server.launcher.NodeClient;
+import wulan.api.page.PageCursor;
 
 /**
  * A credential for a filtered alias reveals nothing about the documents that the filter excludes.
@@ -141,9 +141,6 @@ class ConfinedCredentialTest extends SecureClusterFixture {
 
   /** The hits of the alias are the first and the last document of the shard. */
   @Test
-  @ExpectedToFail(
-      value = "Sequence and document numbers count the excluded documents.",
-      withExceptions = AssertionError.class)
   void revealsNoCountOfExcludedDocuments() throws Exception {
     startCluster(1);
     String key = createCredential("seller", "{\"read\":[\"seller-*\"]}");
@@ -174,6 +171,67 @@ class ConfinedCredentialTest extends SecureClusterFixture {
     }
 
     assertThat(numbers.getLast()).isEqualTo(numbers.getFirst());
+  }
+
+  @Test
+  void readsNoSequenceNumberButPagesInAnyWay() throws Exception {
+    startCluster(1);
+    sendRequest(
+        adminCredential,
+        "PUT",
+        "/listings",
+        """
+        {"settings": {"number_of_shards": 1}, "aliases": {"seller-1": {"filter": {"term": {"own": true}}}}}""");
+    for (String id : List.of("x", "c", "y", "a", "z", "b")) {
+      String source = "{\"own\":" + (id.compareTo("x") < 0) + "}";
+      sendRequest(adminCredential, "PUT", "/listings/_doc/" + id + "?refresh", source);
+    }
+    String key = createCredential("seller", "{\"read\":[\"seller-1\"]}");
+    String path = "/seller-1/_search";
+
+    for (String template :
+        List.of(
+            "{'seq_no_primary_term':true}",
+            "{'sort':'_seq_no'}",
+            "{'docvalue_fields':['_seq_no']}",
+            "{'query':{'range':{'_seq_no':{'gte':3}}}}",
+            "{'query':{'terms':{'_seq_no':[3]}}}",
+            "{'post_filter':{'match':{'_seq_no':3}}}",
+            "{'query':{'query_string':{'query':'_seq_no:>2'}}}",
+            "{'query':{'query_string':{'query':'\\\\u005fseq\\\\_no:3'}}}",
+            "{'query':{'function_score':{'random_score':{'seed':1,'field':'_seq_no'}}}}",
+            "{'aggs':{'top':{'top_hits':{'sort':'_doc'}}}}",
+            "{'aggs':{'top':{'top_hits':{'seq_no_primary_term':true}}}}")) {
+      String body = template.replace('\'', '"');
+      assertThat(sendRequest(adminCredential, "POST", path, body).status()).as(body).isEqualTo(200);
+      assertThat(sendRequest(key, "POST", path, body).status()).as(body).isEqualTo(403);
+    }
+
+    JsonNode scroll = sendRequest(key, "POST", path + "?scroll=1m", "{\"sort\":\"_doc\"}").body();
+    assertThat(scroll.findValues("sort")).hasToString("[[\"a\"], [\"b\"], [\"c\"]]");
+    JsonNode page =
+        sendRequest(key, "POST", path, "{\"sort\":\"_doc\",\"search_after\":[\"b\"]}").body();
+    assertThat(page.findValuesAsText("_id")).containsExactly("c");
+
+    String cursorBody = "{\"size\":1,\"cursor\":\"%s\"}";
+    List<String> ids = new ArrayList<>();
+    String token = PageCursor.START_TOKEN;
+    while (ids.size() < 3) {
+      page = sendRequest(key, "POST", path, cursorBody.formatted(token)).body();
+      ids.add(page.at("/hits/hits/0/_id").asText());
+      token = page.path("next_cursor").asText(token);
+      assertThat(PageCursor.parseToken(token).organic().lastHit().seqNo()).isZero();
+    }
+    assertThat(ids).containsExactlyInAnyOrder("a", "b", "c");
+    PageCursor cursor = PageCursor.parseToken(token);
+    PageCursor.Position position = new PageCursor.Position(cursor.organic().lastHit(), 1, List.of());
+    for (PageCursor forged :
+        List.of(
+            new PageCursor(1, position, cursor.promoted(), cursor.origin()),
+            new PageCursor(1, cursor.promoted(), cursor.promoted(), null))) {
+      assertThat(sendRequest(key, "POST", path, cursorBody.formatted(forged.toToken())).status())
+          .isEqualTo(400);
+    }
   }
 
   @Test

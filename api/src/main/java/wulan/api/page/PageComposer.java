@@ -95,9 +95,11 @@ final class PageComposer {
             start.lastHit(), Math.max(nextIndex, start.tiedHits().size()), start.tiedHits());
       }
       Hit last = Rankings.removeTag(takenHits.getLast());
+      // The gaps between sequence numbers count the documents that a confined client cannot read.
+      long seqNo = body.isConfined() && PageComposer.this.start.origin() != null ? 0 : last.seqNo();
       return new PageCursor.Position(
           new Hit(
-              last.shardOrdinal(), last.seqNo(), 0, last.score(), last.sortValues(), null, null),
+              last.shardOrdinal(), seqNo, 0, last.score(), last.sortValues(), null, null),
           nextIndex,
           listTiedHits(start));
     }

@@ -14,6 +14,7 @@ import wulan.runtime.WulanException;
 import wulan.runtime.codec.BinaryReader;
 import wulan.runtime.codec.BinaryWriter;
 import wulan.runtime.codec.Since;
+import java.util.stream.Stream;
 
 /**
  * The end of a composed page. The hits up to each position have been shown or skipped, so they
@@ -117,6 +118,17 @@ public record PageCursor(
   /** Returns whether the first page preceded format version 5. Later pages keep its rules. */
   public boolean isFromEarlierFormat() {
     return origin == null && offset > 0;
+  }
+
+  /** Returns whether a sequence number divides the ties of this cursor, or of its successor. */
+  public boolean comparesSeqNos() {
+    Hit last = organic.lastHit();
+    if (last != null && equals(createAfterScore(last.score()))) {
+      return false;
+    }
+    return isFromEarlierFormat()
+        || Stream.of(organic, promoted)
+            .anyMatch(position -> position.lastHit() != null && position.tiedHits().isEmpty());
   }
 
   /** Decodes {@link #START_TOKEN} or a result of {@link #toToken}. Any other text is a 400. */

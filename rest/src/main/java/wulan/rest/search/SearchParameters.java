@@ -131,13 +131,14 @@ public final class SearchParameters {
     if (pointInTimeId != null) {
       expressions.addAll(pointInTimeId.listFilteredIndices());
     }
-    if (TermDisclosure.revealsUnmatchedDocuments(body)) {
+    SearchBody maskedBody = TermDisclosure.replaceDocOrder(body);
+    if (TermDisclosure.revealsUnmatchedDocuments(maskedBody)) {
       expressions.forEach(indices -> authorizer.authorizeRequest(Access.READ, indices));
       return body;
     }
     return expressions.stream().allMatch(indices -> authorizer.permitsRequest(Access.READ, indices))
         ? body
-        : body.toConfined();
+        : maskedBody.toConfined();
   }
 
   /** Combines {@code parsed} with the parameters, and checks the client's access to the indices. */

@@ -10,6 +10,10 @@ import wulan.api.query.Query;
 import wulan.api.search.HitsRequest;
 import wulan.api.search.SearchBody;
 import wulan.runtime.codec.RecordTrees;
+import java.util.List;
+import java.util.regex.Matcher;
+import wulan.api.search.SortKey;
+import wulan.api.search.FetchOptions;
 
 /**
  * Detects searches whose response can depend on documents that an alias's filter excludes. It
@@ -23,10 +27,53 @@ final class TermDisclosure {
   /** Lucene's {@code SimpleQueryParser.PHRASE_OPERATOR}. */
   private static final int PHRASE_FLAG_BIT = 1 << 4;
 
+  private static final String SEQ_NO = "_seq_no";
+
+  /** An escape sequence of a query string, which can also spell the name of a field. */
+  private static final Pattern ESCAPE = Pattern.compile("\\\\(?:u([0-9a-fA-F]{4}))?");
+
   private TermDisclosure() {}
 
+  /**
+   * Returns {@code body} with {@code _id} in place of the sort key {@code _doc}. Clients select
+   * that key for any stable order, and its values are sequence numbers.
+   */
+  static SearchBody replaceDocOrder(SearchBody body) {
+    HitsRequest hits = body.hits();
+    if (hits.sort().stream().noneMatch(SortKey.Doc.class::isInstance)) {
+      return body;
+    }
+    List<SortKey> sort =
+        hits.sort().stream()
+            .map(key -> key instanceof SortKey.Doc ? SortKey.Field.createKey("_id", key.descending()) : key)
+            .toList();
+    return body.withHits(
+        new HitsRequest(hits.from(), hits.size(), sort, hits.trackScores(), hits.fetch()));
+  }
+
   static boolean revealsUnmatchedDocuments(SearchBody body) {
-    return RecordTrees.containsRecord(body, TermDisclosure::isDisclosure);
+    return RecordTrees.containsRecord(body, part -> isDisclosure(part) || readsSeqNo(part));
+  }
+
+  /** The gaps between sequence numbers count the writes of the excluded documents. */
+  private static boolean readsSeqNo(Record part) {
+    return switch (part) {
+      case SortKey.Doc _, SortKey.ShardDoc _ -> true;
+      case FetchOptions fetch -> fetch.includeSeqNo();
+      case FetchOptions.FormattedField field -> field.pattern().equals(SEQ_NO);
+      case Query.QueryString query -> decodeEscapes(query.match().text()).contains(SEQ_NO);
+      default -> RecordTrees.hasComponent(part, "field", SEQ_NO);
+    };
+  }
+
+  private static String decodeEscapes(String queryString) {
+    return ESCAPE
+        .matcher(queryString)
+        .replaceAll(
+            escape ->
+                escape.group(1) == null
+                    ? ""
+                    : Matcher.quoteReplacement(Character.toString(Integer.parseInt(escape.group(1), 16))));
   }
 
   private static boolean isDisclosure(Record part) {

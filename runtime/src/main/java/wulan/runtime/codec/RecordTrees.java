@@ -62,6 +62,16 @@ public final class RecordTrees {
     return values;
   }
 
+  /** Returns whether {@code part} itself has a component {@code name} that equals {@code value}. */
+  public static boolean hasComponent(Record part, String name, Object value) {
+    for (RecordComponent component : COMPONENTS.get(part.getClass())) {
+      if (component.getName().equals(name)) {
+        return value.equals(readComponent(part, component));
+      }
+    }
+    return false;
+  }
+
   /** Estimates the heap of {@code value}, with all that it contains. */
   public static long estimateBytes(@Nullable Object value) {
     return switch (value) {

@@ -65,10 +65,15 @@ final class PageComposition {
     Composition composition =
         SearchPipelines.resolvePipeline(state, attempt.targets, requireNonNull(body.composition()));
     PageCursor cursor = composition.cursor();
-    if (cursor != null
-        && !cursor.isFromEarlierFormat()
-        && Feature.CURSOR_ORIGINS.isEnabled(state.formatVersion())) {
-      composition = composition.withCursor(bindCursor(cursor));
+    if (cursor != null && Feature.CURSOR_ORIGINS.isEnabled(state.formatVersion())) {
+      // With forged cursors, a confined client could find the sequence numbers of its documents.
+      if (body.isConfined() && cursor.comparesSeqNos()) {
+        throw WulanException.createIllegalArgument(
+            "[cursor] does not name the hits that tie with its position, which a credential of a filtered alias needs; start again with the cursor [%s]"
+                .formatted(PageCursor.START_TOKEN));
+      } else if (!cursor.isFromEarlierFormat()) {
+        composition = composition.withCursor(bindCursor(cursor));
+      }
     }
     for (SearchTargets.Index index : attempt.targets.indices()) {
       maxDepth =
