@@ -8,6 +8,15 @@
 A version conflict in the second order leaves the results different. It would also abort a correct job: one of several complementary queries over the newer index excludes documents that the next one updates.
 And it needs the source index in each copied record, or a repeated reindex from one index would fail too.
 
-**State.** The fix of R18 stays, and the documents name the safe order.
+**Why no fix is possible.** Three requirements contradict each other:
 
-**Test.** `PartialReindexTest.leavesNoOlderCopyOfAnotherIndexInEitherOrder`, expected to fail.
+1. After the newer index, the older one restores no excluded document (R18).
+2. Both orders have one result. With 1, the job of the newer index must then delete the older copy.
+3. Without `dest.deletes`, a job deletes nothing that the destination had before it (P1).
+
+No narrower rule saves 3. The narrowest one deletes only an unedited copy from another index, with a lower external version, that matches the job's query. An archive meets all of that:
+a nightly job copies the sold listings, a live reindex replaces its source, and a listing is offered again. The next job has exactly the inputs of the second order, and would delete the only record of the sale without an error.
+
+**State.** 1 and 3 hold, because giving up 2 loses nothing, and a delete by ID repairs it. Giving up 1 leaves the outdated document in both orders.
+
+**Test.** `PartialReindexTest.leavesNoOlderCopyOfAnotherIndexInEitherOrder`, expected to fail. `keepsAnArchivedCopyAfterItsSourceWasReplaced` requires the opposite result for the same inputs.

@@ -408,6 +408,28 @@ class LiveReindexTest {
         .isEqualTo("blocked-2");
   }
 
+  @ParameterizedTest
+  @CsvSource({"inherited,,all", "overridden,1,1"})
+  void movesTheRequiredCopiesWithTheAlias(String alias, String ownValue, String expectedValue) {
+    String setting = "{'index.write.wait_for_active_shards':'%s'}";
+    createIndices(alias, 1, ownValue == null ? "{}" : "{'settings':" + setting.formatted(ownValue) + "}");
+    cluster.sendExpecting(200, "PUT", "/" + alias + "/_settings", setting.formatted("all"));
+
+    swapAlias(200, alias, "");
+
+    assertThat(cluster.sendOk("GET", "/" + alias + "/_settings", null).path(alias + "-2").findValuesAsText("wait_for_active_shards"))
+        .containsExactly(expectedValue);
+  }
+
+  @Test
+  void refusesADestinationWithFewerCopiesThanTheSourceRequires() {
+    createIndices("redundant", 1, "{'settings':{'number_of_replicas':0}}");
+    cluster.sendExpecting(
+        200, "PUT", "/redundant/_settings", "{'number_of_replicas':1,'index.write.wait_for_active_shards':2}");
+
+    assertThat(swapAlias(400, "redundant", "").toString()).contains("wait_for_active_shards");
+  }
+
   @Test
   void leavesTheAliasAfterACancellation() throws Exception {
     createIndices("cancelled", 1, "{}");

@@ -121,6 +121,21 @@ class PartialReindexTest {
     cluster.sendExpecting(404, "GET", "/reversed/_doc/sold", null);
   }
 
+  /** The steps are those of the test above, but the destination has the only copy of version 3. */
+  @Test
+  void keepsAnArchivedCopyAfterItsSourceWasReplaced() {
+    String path = "/%s/_doc/bike?version_type=external&version=%d";
+    cluster.sendExpecting(201, "PUT", path.formatted("market-1", 3), "{'status':'sold'}");
+    copyMatches("market-1", "sold", "archive", "");
+    copyIndex(200, "market-1", "market-2");
+    cluster.sendOk("DELETE", "/market-1", null);
+    cluster.sendExpecting(200, "PUT", path.formatted("market-2", 5), "{'status':'active'}");
+
+    copyMatches("market-2", "sold", "archive", "");
+
+    cluster.sendExpecting(200, "GET", "/archive/_doc/bike", null);
+  }
+
   /**
    * Two concurrent slices cause this order if the document changes between their reads. Here the
    * source has the lower version under another routing.

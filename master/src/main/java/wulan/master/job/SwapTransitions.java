@@ -30,6 +30,7 @@ import wulan.state.job.IndexSwap.Phase;
 import wulan.state.job.Job;
 import wulan.state.shard.PrimaryTerms;
 import wulan.state.shard.ShardRouting;
+import wulan.state.index.IndexSettings;
 
 /**
  * Moves the two indices of a live reindex through their {@linkplain Phase phases}. A method does
@@ -212,10 +213,19 @@ final class SwapTransitions {
     }
     SortedMap<String, Alias> aliases = new TreeMap<>(destination.aliases());
     aliases.putAll(source.aliases());
-    IndexMetadata aliased = destination.withAliases(aliases);
+    IndexMetadata aliased = inheritRequiredCopies(source, destination).withAliases(aliases);
     validator.validateIndex(aliased);
     source.aliases().values().forEach(moved -> checkFilter(moved, source, aliased));
     return aliased;
+  }
+
+  /** The writes through an alias keep their redundancy, unless the destination states its own. */
+  private static IndexMetadata inheritRequiredCopies(IndexMetadata source, IndexMetadata destination) {
+    String key = IndexSettings.REQUIRED_COPY_COUNT.key();
+    String value = source.settings().getString(key);
+    return value == null || destination.settings().getString(key) != null
+        ? destination
+        : destination.withSettings(destination.settings().withSetting(key, value));
   }
 
   private void checkFilter(Alias alias, IndexMetadata source, IndexMetadata destination) {
