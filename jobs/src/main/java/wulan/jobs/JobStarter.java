@@ -222,12 +222,6 @@ record JobStarter(JobContext context, OutcomeWaiters waiters) {
 
   /** The plan has just checked the client's secret. The master refuses an outdated result. */
   private Job.@Nullable CredentialId findCredential(RequestAuthorization authorization) {
-    ClusterState state = context.clusterView().getState();
-    String name = authorization.findCredentialName();
-    if (name == null) {
-      return null;
-    }
-    Credential credential = state.credentials().get(name);
-    return new Job.CredentialId(name, credential == null ? "" : credential.secretHash());
+    return Job.CredentialId.findInState(context.clusterView().getState(), authorization.findCredentialName());
   }
 }

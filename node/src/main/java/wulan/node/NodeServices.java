@@ -143,7 +143,7 @@ public final class NodeServices {
     view.addListener(new PeerRegistrar(runtime.getLane(Lane.Kind.DATA).network()));
     WalMarkStore.registerHandlers(runtime, view);
     WalMarkReader.startReading(runtime, view, masterClient);
-    snapshots = new SnapshotService(runtime, masterClient, dependencies.repositories);
+    snapshots = new SnapshotService(runtime, view, masterClient, dependencies.repositories);
     if (master != null) {
       snapshots.startSupervisor(view);
     }

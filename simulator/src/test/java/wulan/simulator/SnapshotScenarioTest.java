@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.runtime.Callback;
 import wulan.runtime.Ids;
 import wulan.runtime.Json;
@@ -39,6 +38,8 @@ import wulan.state.backup.SnapshotSpec;
 import wulan.state.job.Job;
 import wulan.state.node.NodeInfo;
 import wulan.state.settings.Settings;
+import java.util.ArrayList;
+import java.util.Arrays;
 
 /** Schedules, retention and the verification of repositories, in a whole cluster. */
 class SnapshotScenarioTest {
@@ -233,9 +234,6 @@ class SnapshotScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the master checks the credential, after the repository has been written.",
-      withExceptions = AssertionError.class)
   void claimOfADeletedCredentialDeletesNoRegister() throws IOException {
     var _ = startClone();
     checked.simulation.runFor(3 * MINUTE_NANOS + Nanos.ofSeconds(30));
@@ -257,6 +255,38 @@ class SnapshotScenarioTest {
     checked.simulation.runFor(Nanos.ofSeconds(1));
 
     assertThat(checked.cluster.getRepository().readRegister(registerName)).isNotNull();
+  }
+
+  @Test
+  void cleanupOfADeletedCredentialDeletesNoBlob() throws IOException {
+    putPolicy(1, Long.MAX_VALUE);
+    checked.simulation.runFor(MINUTE_NANOS + Nanos.ofSeconds(5));
+    // No snapshot has this sequence number, because its own creation has raised the generation.
+    long unusedSequence = listSnapshots().getLast().sequence() + 1;
+    String name = "snapshots/" + unusedSequence + "-0123456789ab-started";
+    checked.cluster.getRepository().writeBlob(name, new byte[1], 1);
+    NodeProcess client = getClient();
+    List<Integer> statuses = new ArrayList<>();
+
+    for (Job.CredentialId credential : Arrays.asList(new Job.CredentialId("deleted", "hash"), null)) {
+      assertThat(checked.cluster.getRepository().readBlob(name)).hasSize(1);
+      client.executeTask(
+          () ->
+              client
+                  .services()
+                  .getSnapshotService()
+                  .getClient()
+                  .bindCredential(credential)
+                  .sweepRepository(
+                      DEFINITION,
+                      true,
+                      Callback.createCallback(
+                          _ -> statuses.add(200),
+                          failure -> statuses.add(failure.getFailure().status()))));
+      checked.simulation.runFor(Nanos.ofSeconds(1));
+    }
+
+    assertThat(statuses).containsExactly(401, 200);
   }
 
   @Test

@@ -67,7 +67,7 @@ public final class ClusterService {
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
-    MasterCaller caller = new MasterCaller(runtime, applier::getState);
+    MasterCaller caller = new MasterCaller(runtime, applier::getState, view);
     leaseService = new LeaseService(runtime, applier, view, this::hasResponsiveMaster);
     masterClient = new RetryingMasterClient(runtime, caller, view, this::hasResponsiveMaster, null);
     heartbeatClient =

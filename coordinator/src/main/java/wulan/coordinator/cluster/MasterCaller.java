@@ -23,6 +23,8 @@ import wulan.runtime.network.Rpc;
 import wulan.state.ClusterState;
 import wulan.state.MasterRequest;
 import wulan.state.job.Job;
+import wulan.state.ClusterView;
+import wulan.runtime.codec.Feature;
 
 /** Sends calls to the elected master, again after each failure or election. State loop only. */
 final class MasterCaller {
@@ -33,12 +35,14 @@ final class MasterCaller {
   private final Lane lane;
   private final NodeFormat format;
   private final Supplier<ClusterState> appliedState;
+  private final ClusterView view;
   private final Set<Call<?>> calls = new LinkedHashSet<>();
   private @Nullable NodeAddress master;
   private long masterTerm;
   private long nextRequestId;
 
-  MasterCaller(NodeRuntime runtime, Supplier<ClusterState> appliedState) {
+  MasterCaller(NodeRuntime runtime, Supplier<ClusterState> appliedState, ClusterView view) {
+    this.view = view;
     lane = runtime.getLane(Lane.Kind.STATE);
     format = runtime.getFormat();
     this.appliedState = appliedState;
@@ -72,21 +76,21 @@ final class MasterCaller {
       callback.onFailure(WulanException.convertException(exception));
       return;
     }
-    startCall(new SubmitAttempts(nextRequestId++, encoded, credential), timeoutNanos, callback);
+    startCall(new SubmitAttempts(nextRequestId++, encoded, credential), credential, timeoutNanos, callback);
   }
 
   <R extends Message> void callMaster(Request<R> request, long timeoutNanos, Callback<R> callback) {
-    startCall(() -> request, timeoutNanos, callback);
+    startCall(() -> request, null, timeoutNanos, callback);
   }
 
   private <R extends Message> void startCall(
-      Supplier<Request<R>> attempts, long timeoutNanos, Callback<R> callback) {
+      Supplier<Request<R>> attempts, Job.@Nullable CredentialId credential, long timeoutNanos, Callback<R> callback) {
     if (calls.size() >= MAX_CALL_COUNT) {
       callback.onFailure(
           WulanException.createRejection(MAX_CALL_COUNT + " requests wait for the master"));
       return;
     }
-    Call<R> call = new Call<>(attempts, timeoutNanos, callback);
+    Call<R> call = new Call<>(attempts, credential, timeoutNanos, callback);
     calls.add(call);
     call.sendRequest();
   }
@@ -121,13 +125,16 @@ final class MasterCaller {
 
   private final class Call<R extends Message> {
     private final Supplier<Request<R>> attempts;
+    private final Job.@Nullable CredentialId credential;
     private final Callback<R> callback;
     private final Cancellable deadline;
     private Cancellable attempt = () -> {};
     private int retryCount;
+    private boolean wasSent;
 
-    Call(Supplier<Request<R>> attempts, long timeoutNanos, Callback<R> callback) {
+    Call(Supplier<Request<R>> attempts, Job.@Nullable CredentialId credential, long timeoutNanos, Callback<R> callback) {
       this.attempts = attempts;
+      this.credential = credential;
       this.callback = callback;
       deadline = lane.scheduler().scheduleTask(timeoutNanos, () -> expireCall(timeoutNanos));
     }
@@ -139,7 +146,8 @@ final class MasterCaller {
     }
 
     void sendRequest() {
-      if (master != null) {
+      if (master != null && tryConfirmCredential()) {
+        wasSent = true;
         attempt =
             lane.rpc()
                 .callNode(
@@ -149,6 +157,34 @@ final class MasterCaller {
                     Callback.createCallback(
                         result -> finishCall().onSuccess(result), this::handleFailure));
       }
+    }
+
+    /**
+     * Before format version 5, an attempt names no credential, so this node checks it under the
+     * state lease. Returns false if the call has failed, or is repeated later.
+     */
+    private boolean tryConfirmCredential() {
+      if (credential == null || Feature.REQUEST_CREDENTIALS.isEnabled(format.getVersion())) {
+        return true;
+      }
+      boolean hasLease = view.hasLease();
+      try {
+        credential.checkExists(view.getState());
+      } catch (WulanException refusal) {
+        finishCall()
+            .onFailure(
+                wasSent
+                    ? new WulanException(
+                        503,
+                        "process_cluster_event_timeout_exception",
+                        refusal.getMessage() + ", and an earlier attempt can have taken effect")
+                    : refusal);
+        return false;
+      }
+      if (!hasLease) {
+        attempt = lane.scheduler().scheduleTask(RETRY_DELAYS.computeDelayNanos(0), this::sendRequest);
+      }
+      return hasLease;
     }
 
     private void handleFailure(WulanException failure) {

@@ -201,6 +201,7 @@ public final class DocumentCoordinator {
               autoCreator.createMissingIndices(
                   state,
                   writes,
+                  authorization.findCredentialName(),
                   deadlineNanos,
                   creationFailures ->
                       newIndexGate.awaitKnownIndices(

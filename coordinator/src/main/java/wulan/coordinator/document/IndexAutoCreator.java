@@ -25,6 +25,8 @@ import wulan.state.index.IndexNames;
 import wulan.state.index.IndexResolver;
 import wulan.state.settings.ClusterSettings;
 import wulan.state.settings.Settings;
+import wulan.state.job.Job;
+import org.jspecify.annotations.Nullable;
 
 /** Creates the missing indices that writes address, with one master request for each name. */
 final class IndexAutoCreator {
@@ -40,11 +42,12 @@ final class IndexAutoCreator {
 
   /**
    * Calls {@code next}, inline if nothing is missing, with the failure of each name that was not
-   * created.
+   * created. The master refuses each creation once the credential {@code credentialName} of {@code state} is deleted.
    */
   void createMissingIndices(
       ClusterState state,
       List<DocumentWrite> writes,
+ @Nullable String credentialName,
       long deadlineNanos,
       Consumer<Map<String, Failure>> next) {
     Set<String> missingNames = null;
@@ -78,6 +81,7 @@ final class IndexAutoCreator {
       createIndex(
           state,
           name,
+          credentialName,
           deadlineNanos,
           Callback.createCallback(
               _ -> markDone.run(),
@@ -100,7 +104,7 @@ final class IndexAutoCreator {
   }
 
   private void createIndex(
-      ClusterState state, String name, long deadlineNanos, Callback<ClusterState> callback) {
+      ClusterState state, String name, @Nullable String credentialName, long deadlineNanos, Callback<ClusterState> callback) {
     try {
       IndexNames.validateIndexName(name);
       checkCreationAllowed(state, name);
@@ -116,7 +120,7 @@ final class IndexAutoCreator {
             Json.createObject(),
             List.of());
     // Once the write is acknowledged, a get through any other node must find the index.
-    masterClient.submitRequest(
+    masterClient.bindCredential(Job.CredentialId.findInState(state, credentialName)).submitRequest(
         request,
         MasterClient.Completion.VISIBLE,
         Math.max(MIN_TIMEOUT_NANOS, deadlineNanos - scheduler.getNanos()),

@@ -7,7 +7,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.coordinator.cluster.ControlPlaneCluster.ApplyChanges;
 import wulan.coordinator.cluster.ControlPlaneCluster.Node;
 import wulan.runtime.Callback;
@@ -16,6 +15,9 @@ import wulan.state.Credential;
 import wulan.state.MasterClient;
 import wulan.state.StateChange;
 import wulan.state.job.Job;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import wulan.runtime.network.Rpc;
+import wulan.master.protocol.MasterCalls;
 
 class RevokedCredentialTest {
   /** The credential is kept, deleted, or replaced by one with the same name. */
@@ -50,9 +52,6 @@ class RevokedCredentialTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A master request of format version 4 names no credential.",
-      withExceptions = AssertionError.class)
   void masterOfAnUnfinalizedClusterRefusesADeletedCredential() {
     ControlPlaneCluster cluster = new ControlPlaneCluster(1, 1, 3, false);
     cluster.nodes.forEach(Node::startNode);
@@ -74,6 +73,60 @@ class RevokedCredentialTest {
     cluster.runUntil(() -> !statuses.isEmpty());
 
     assertThat(statuses).containsExactly(401);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"hash,true", ",false", "other,false"})
+  void cutOffNodeOfAnUnfinalizedClusterRepeatsOnlyAnAuthorizedRequest(String laterHash, boolean expectsIndex) {
+    assertThat(createsIndexInUnfinalizedCluster(laterHash, false)).isEqualTo(expectsIndex);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A master request of format version 4 names no credential.",
+      withExceptions = AssertionError.class)
+  void masterOfAnUnfinalizedClusterRefusesADelayedMessage() {
+    assertThat(createsIndexInUnfinalizedCluster(null, true)).isFalse();
+  }
+
+  /** The sender is cut off during the change of its credential, or only its message is late. */
+  private static boolean createsIndexInUnfinalizedCluster(String laterHash, boolean delaysMessage) {
+    ControlPlaneCluster cluster = new ControlPlaneCluster(1, 1, 3, false);
+    cluster.nodes.forEach(Node::startNode);
+    cluster.masters.forEach(node -> node.master.setInitialFormatVersion(4));
+    cluster.awaitConvergence();
+    Node sender = cluster.dataNodes.getLast();
+    Node operator = cluster.dataNodes.getFirst();
+    putCredential(operator, "hash");
+    cluster.simulation.runFor(Nanos.ofSeconds(1));
+    if (delaysMessage) {
+      cluster.network.addDelayRule(
+          (source, _, message) ->
+              source.equals(sender.getAddress())
+                      && message instanceof Rpc.Call call
+                      && call.request() instanceof MasterCalls.Submit
+                  ? Nanos.ofMillis(700)
+                  : 0);
+    } else {
+      cluster.network.partitionNetwork(
+          List.of(sender.getAddress()),
+          cluster.nodes.stream().filter(node -> node != sender).map(Node::getAddress).toList());
+    }
+    sender
+        .service
+        .getMasterClient()
+        .bindCredential(new Job.CredentialId("site", "hash"))
+        .submitRequest(
+            cluster.createAddIndex("listings"),
+            MasterClient.Completion.APPLIED_LOCALLY,
+            Nanos.ofSeconds(60),
+            Callback.createCallback(_ -> {}, _ -> {}));
+    cluster.simulation.runFor(Nanos.ofMillis(100));
+
+    putCredential(operator, laterHash);
+    cluster.network.healPartitions();
+    cluster.simulation.runFor(Nanos.ofSeconds(30));
+    return operator.hasIndex("listings");
   }
 
   private static void putCredential(Node node, String secretHash) {

@@ -368,6 +368,7 @@ final class MasterTerm implements MasterContext {
           if (request instanceof ConfirmStateRequest) {
             return;
           } else if (request.isConditional()) {
+            checkCredential(builder.getState(), submit.credential());
             components.executeRequest(builder, sender, request);
           } else if (!earlierRequests.hasTakenEffect(sender, submit)) {
             checkCredential(builder.getState(), submit.credential());
@@ -380,9 +381,8 @@ final class MasterTerm implements MasterContext {
   }
 
   private static void checkCredential(ClusterState state, Job.@Nullable CredentialId credential) {
-    if (credential != null && !credential.existsIn(state)) {
-      throw new WulanException(
-          401, "security_exception", "the credential [" + credential.name() + "] was deleted");
+    if (credential != null) {
+      credential.checkExists(state);
     }
   }
 

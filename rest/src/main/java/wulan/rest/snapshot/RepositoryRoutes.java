@@ -51,7 +51,7 @@ record RepositoryRoutes(AdminContext context, SnapshotService service) {
         request,
         (state, callback) ->
             service
-                .getRegistrationCheck()
+.bindCredential(request.getAuthorizer().findCredentialId()).getRegistrationCheck()
                 .prepareRegistration(
                     state,
                     definition,
@@ -154,7 +154,7 @@ record RepositoryRoutes(AdminContext context, SnapshotService service) {
             (state, callback) ->
                 service
                     .getClient()
-                    .sweepRepository(
+.bindCredential(request.getAuthorizer().findCredentialId()).sweepRepository(
                         state.backups().getRepository(name),
                         true,
                         callback.onResult(

@@ -36,6 +36,9 @@ public enum Feature {
   /** A node repeats the report of its retained files after a restart, so their entry is kept. */
   DURABLE_RETENTIONS(5),
 
+  /** A request to the master names the credential of its client. */
+  REQUEST_CREDENTIALS(5),
+
   /** A cursor names its indices, its time and the documents that tie with its position. */
   CURSOR_ORIGINS(5),
 

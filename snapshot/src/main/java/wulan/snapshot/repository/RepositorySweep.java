@@ -125,6 +125,7 @@ public final class RepositorySweep {
   private void sweepDirectory(String directory, Set<String> referencedNames, long keptSequence)
       throws IOException {
     List<String> names = new ArrayList<>();
+    AtomicLong byteCount = new AtomicLong();
     repository
         .store()
         .listBlobs(directory)
@@ -136,10 +137,11 @@ public final class RepositorySweep {
                   && !liveEntries.containsKey(sequence)
                   && !referencedNames.contains(name)) {
                 names.add(directory + "/" + name);
-                deletedBytes.addAndGet(length);
+                byteCount.addAndGet(length);
               }
             });
     repository.store().deleteBlobs(names);
+    deletedBytes.addAndGet(byteCount.get());
     deletedBlobCount.addAndGet(names.size());
   }
 }

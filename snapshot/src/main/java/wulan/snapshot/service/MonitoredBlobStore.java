@@ -19,8 +19,10 @@ import wulan.snapshot.repository.RepositoryUnavailableException;
 /**
  * Counts the ended calls to {@code store} in {@code callCount}, so that a stall can be detected,
  * and reports the failures that can pass as {@link RepositoryUnavailableException}.
+ *
+ * @param changeCheck runs before each call that changes the store, and throws to prevent it
  */
-record MonitoredBlobStore(BlobStore store, AtomicLong callCount) implements BlobStore {
+record MonitoredBlobStore(BlobStore store, AtomicLong callCount, Runnable changeCheck) implements BlobStore {
   /** Bounds the duration of one call. */
   private static final int MAX_DELETED_COUNT = 1000;
 
@@ -45,6 +47,7 @@ record MonitoredBlobStore(BlobStore store, AtomicLong callCount) implements Blob
 
   @Override
   public void writeBlob(String name, byte[] bytes, int length) throws IOException {
+changeCheck.run();
     runAction(() -> store.writeBlob(name, bytes, length));
   }
 
@@ -67,6 +70,7 @@ record MonitoredBlobStore(BlobStore store, AtomicLong callCount) implements Blob
   public void deleteBlobs(List<String> names) throws IOException {
     for (int from = 0; from < names.size(); from += MAX_DELETED_COUNT) {
       List<String> batch = names.subList(from, Math.min(names.size(), from + MAX_DELETED_COUNT));
+changeCheck.run();
       runAction(() -> store.deleteBlobs(batch));
     }
   }
@@ -79,6 +83,7 @@ record MonitoredBlobStore(BlobStore store, AtomicLong callCount) implements Blob
   @Override
   public boolean replaceRegister(String name, @Nullable String expectedTag, byte[] bytes)
       throws IOException {
+changeCheck.run();
     return runCall(() -> store.replaceRegister(name, expectedTag, bytes));
   }
 
@@ -89,6 +94,7 @@ record MonitoredBlobStore(BlobStore store, AtomicLong callCount) implements Blob
 
   @Override
   public void deleteRegister(String name) throws IOException {
+changeCheck.run();
     runAction(() -> store.deleteRegister(name));
   }
 

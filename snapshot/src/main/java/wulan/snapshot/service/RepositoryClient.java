@@ -25,6 +25,9 @@ import wulan.snapshot.repository.RepositoryUnavailableException;
 import wulan.snapshot.repository.SnapshotEntry;
 import wulan.state.backup.BackupFailures;
 import wulan.state.backup.RepositoryDefinition;
+import wulan.state.ClusterView;
+import wulan.state.job.Job;
+import wulan.runtime.Nanos;
 
 /** Runs the blocking work on repositories in a pool. Data loop only. */
 public final class RepositoryClient {
@@ -33,6 +36,11 @@ public final class RepositoryClient {
 
   /** The detail that marks a failure after which the same call can succeed. */
   private static final String TRANSIENT_KEY = "transient";
+
+  /** The type of the failure of a change that must wait for the state lease. */
+  private static final String LEASE_LAPSED = "lease_lapsed_exception";
+
+  private static final long LEASE_TIMEOUT_NANOS = Nanos.ofSeconds(30);
 
   /** The indices that one sweep lists and deletes at a time. */
   private static final int SWEEP_TASK_COUNT = 3;
@@ -43,18 +51,51 @@ public final class RepositoryClient {
   }
 
   private final NodeRuntime runtime;
+  private final ClusterView view;
   private final BlobStore.Factory stores;
   private final BlockingExecutor executor;
   private final Scheduler scheduler;
 
   /** Each repository has its own threads, so that a stalled one delays no other. */
-  private final Map<RepositoryDefinition, RepositoryQueue> queues = new HashMap<>();
+  private final Map<RepositoryDefinition, RepositoryQueue> queues;
 
-  public RepositoryClient(NodeRuntime runtime, BlobStore.Factory stores) {
+  /** Throws before a task changes a repository that its client may no longer change. */
+  private final Runnable changeCheck;
+
+  public RepositoryClient(NodeRuntime runtime, ClusterView view, BlobStore.Factory stores) {
+    this.view = view;
     this.runtime = runtime;
     this.stores = stores;
     scheduler = runtime.getLane(Lane.Kind.DATA).scheduler();
     executor = runtime.getExecutor(NodeRuntime.Pool.REPOSITORY, scheduler);
+    queues = new HashMap<>();
+    changeCheck = () -> {};
+  }
+
+  private RepositoryClient(RepositoryClient original, Job.CredentialId credential) {
+    runtime = original.runtime;
+    view = original.view;
+    stores = original.stores;
+    scheduler = original.scheduler;
+    executor = original.executor;
+    queues = original.queues;
+    changeCheck =
+        () -> {
+          // A lease covers the states that are read after it.
+          boolean hasLease = original.view.hasLease();
+          credential.checkExists(original.view.getState());
+          if (!hasLease) {
+            throw new WulanException(503, LEASE_LAPSED, "this node has no state lease");
+          }
+        };
+  }
+
+  /**
+   * Returns a client whose tasks change nothing once {@code credential} is deleted. They must be
+   * safe to repeat, because one that finds no state lease runs again after its renewal.
+   */
+  public RepositoryClient bindCredential(Job.@Nullable CredentialId credential) {
+    return credential == null ? this : new RepositoryClient(this, credential);
   }
 
   /**
@@ -95,7 +136,7 @@ public final class RepositoryClient {
         .submitTask(
             () -> {
               try {
-                BlobStore store = new MonitoredBlobStore(openStore(definition), callCount);
+                BlobStore store = new MonitoredBlobStore(openStore(definition), callCount, changeCheck);
                 return task.runTask(new Repository(definition, store, formatVersion));
               } catch (IOException exception) {
                 String reason = "[" + definition.name() + "] " + describeException(exception);
@@ -108,7 +149,17 @@ public final class RepositoryClient {
             },
             callCount,
             !transfer,
-            callback);
+            Callback.createCallback(
+                callback::onSuccess,
+                failure -> {
+                  if (failure.hasType(LEASE_LAPSED)) {
+                    view.awaitLease(
+                        LEASE_TIMEOUT_NANOS,
+                        callback.onResult(_ -> submitTask(definition, task, transfer, callback)));
+                  } else {
+                    callback.onFailure(failure);
+                  }
+                }));
   }
 
   static WulanException createTransientFailure(String reason) {

@@ -34,17 +34,19 @@ public final class SnapshotService {
   private final NodeRuntime runtime;
   private final Scheduler scheduler;
   private final MasterClient masterClient;
+  private final Job.@Nullable CredentialId credential;
   private final RepositoryClient client;
   private final RepositoryVerifier verifier;
   private final RegistrationCheck registrationCheck;
   private boolean releasingClients;
 
-  public SnapshotService(NodeRuntime runtime, MasterClient masterClient, BlobStore.Factory stores) {
+  public SnapshotService(NodeRuntime runtime, ClusterView view, MasterClient masterClient, BlobStore.Factory stores) {
     Lane lane = runtime.getLane(Lane.Kind.DATA);
     this.runtime = runtime;
     scheduler = lane.scheduler();
     this.masterClient = masterClient;
-    client = new RepositoryClient(runtime, stores);
+    client = new RepositoryClient(runtime, view, stores);
+    credential = null;
     verifier = new RepositoryVerifier(lane, client);
     registrationCheck = new RegistrationCheck(scheduler, client, verifier, stores);
   }
@@ -55,7 +57,10 @@ public final class SnapshotService {
     masterClient = original.masterClient.bindCredential(credential);
     client = original.client;
     verifier = original.verifier;
-    registrationCheck = original.registrationCheck;
+    this.credential = credential;
+    registrationCheck =
+        new RegistrationCheck(
+            scheduler, client.bindCredential(credential), verifier, original.registrationCheck.stores());
   }
 
   /** Returns a service for one request, which starts nothing once {@code credential} is deleted. */
@@ -100,7 +105,7 @@ public final class SnapshotService {
       ClusterState state, String repositoryName, long timeoutNanos, Callback<Unit> callback) {
     RepositoryDefinition definition = state.backups().getRepository(repositoryName);
 
-    client.runAction(
+    client.bindCredential(credential).runAction(
         definition,
         repository -> new RetentionRegister(repository, SnapshotOwner.getId(state)).deleteContent(),
         callback.onResult(

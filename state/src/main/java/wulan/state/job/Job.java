@@ -11,6 +11,7 @@ import wulan.runtime.codec.Since;
 import wulan.runtime.network.Message;
 import wulan.state.ClusterState;
 import wulan.state.Credential;
+import wulan.runtime.WulanException;
 
 /**
  * A long operation that survives the restart of any node. The masters know who runs it and whether
@@ -71,6 +72,22 @@ public record Job(
 
   /** The hash distinguishes a credential from a later one with the same name. */
   public record CredentialId(String name, String secretHash) {
+    /** Returns the ID that {@code name} has in {@code state}; it exists nowhere if that has none. */
+    public static @Nullable CredentialId findInState(ClusterState state, @Nullable String name) {
+      if (name == null) {
+        return null;
+      }
+      Credential credential = state.credentials().get(name);
+      return new CredentialId(name, credential == null ? "" : credential.secretHash());
+    }
+
+    /** Throws a 401 unless the credential {@link #existsIn} {@code state}. */
+    public void checkExists(ClusterState state) {
+      if (!existsIn(state)) {
+        throw new WulanException(401, "security_exception", "the credential [" + name + "] was deleted");
+      }
+    }
+
     public boolean existsIn(ClusterState state) {
       Credential credential = state.credentials().get(name);
       return credential != null && credential.secretHash().equals(secretHash);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.api.document.DocumentWrite;
 import wulan.api.document.RequestAuthorization;
 import wulan.api.document.WriteOptions;
@@ -18,11 +17,8 @@ import wulan.runtime.WulanException;
 import wulan.runtime.network.Rpc;
 import wulan.simulator.cluster.NodeProcess;
 
-class CredentialKnownIssuesTest {
+class DeletedCredentialScenarioTest {
   @Test
-  @ExpectedToFail(
-      value = "The master request that creates an index for a write names no credential.",
-      withExceptions = AssertionError.class)
   void waitingWriteOfADeletedCredentialCreatesNoIndex() {
     LeaseFixture fixture = new LeaseFixture(1, 3);
     fixture.startCluster(3);
