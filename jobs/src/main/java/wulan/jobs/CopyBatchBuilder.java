@@ -187,7 +187,7 @@ final class CopyBatchBuilder {
             duplicateShards.getOrDefault(id, Set.of()),
             orphans.getOrDefault(id, List.of()),
             mayHaveOtherRouting(entry),
- countingShards.getOrDefault(id, -1));
+            countingShards.getOrDefault(id, -1));
     List<SourceRecord> records = entry.records;
     if (entry.seqNo < 0 && !findings.duplicateShards().isEmpty()) {
       // Stored like a document that precedes the job, it makes the other one a conflict.

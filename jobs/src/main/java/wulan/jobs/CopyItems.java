@@ -35,14 +35,15 @@ record CopyItems(JobAction action, CopyRules rules, IndexMetadata destination) {
    * @param moved whether the destination gets or keeps a document with this ID in some shard
    * @param duplicateShards the destination's shards for which the source has two documents
    * @param mayHaveOtherRouting whether the job can have read a deleted ID under several routings
-   * @param countingShard the shard that keeps the count of such an ID that a script has skipped, or -1
+   * @param countingShard the shard that keeps the count of such an ID that a script has skipped, or
+   *     -1
    */
   record Findings(
       boolean moved,
       Set<Integer> duplicateShards,
       List<WriteItem.Orphan> orphans,
       boolean mayHaveOtherRouting,
- int countingShard) {
+      int countingShard) {
     static final Findings NONE = new Findings(false, Set.of(), List.of(), false, -1);
   }
 
@@ -86,7 +87,9 @@ record CopyItems(JobAction action, CopyRules rules, IndexMetadata destination) {
               || item.deletes.stream().anyMatch(delete -> hasEffect(delete, moved))) {
             boolean duplicate =
                 findings.duplicateShards.contains(shardNumber)
-                    || (!item.hasDocument && findings.mayHaveOtherRouting && findings.countingShard != shardNumber);
+                    || (!item.hasDocument
+                        && findings.mayHaveOtherRouting
+                        && findings.countingShard != shardNumber);
             items.add(new JobWrite.Item(shardNumber, seqNo, createWrite(item, moved, duplicate)));
           }
         });

@@ -19,8 +19,6 @@ import wulan.runtime.codec.EncodedMessage;
 import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.RecordCodec;
 import wulan.runtime.codec.RecordTrees;
-import wulan.state.ClusterState;
-import wulan.state.Credential;
 import wulan.state.MasterClient;
 import wulan.state.index.IndexResolver;
 import wulan.state.job.IndexSwap;
@@ -222,6 +220,7 @@ record JobStarter(JobContext context, OutcomeWaiters waiters) {
 
   /** The plan has just checked the client's secret. The master refuses an outdated result. */
   private Job.@Nullable CredentialId findCredential(RequestAuthorization authorization) {
-    return Job.CredentialId.findInState(context.clusterView().getState(), authorization.findCredentialName());
+    return Job.CredentialId.findInState(
+        context.clusterView().getState(), authorization.findCredentialName());
   }
 }

@@ -42,7 +42,8 @@ record SkipCountFinder(JobContext context, long jobId, IndexUuid source, IndexUu
               Map<String, Integer> shardNumbersById = new HashMap<>();
               for (CopyBatchBuilder.Entry entry : entries) {
                 Header kept = selectCount(entry, headersById);
-                if (kept != null && listRecordIds(entry.records()).contains(kept.operation().id())) {
+                if (kept != null
+                    && listRecordIds(entry.records()).contains(kept.operation().id())) {
                   shardNumbersById.put(entry.getId(), kept.shardId().number());
                 }
               }
@@ -81,7 +82,9 @@ record SkipCountFinder(JobContext context, long jobId, IndexUuid source, IndexUu
         .flatMap(
             operation ->
                 listRoutings(operation).stream()
-                    .map(routing -> JobRecordIds.createSkipId(jobId, source, routing, operation.id())))
+                    .map(
+                        routing ->
+                            JobRecordIds.createSkipId(jobId, source, routing, operation.id())))
         .collect(Collectors.toSet());
   }
 

@@ -2,14 +2,14 @@ package wulan.repository;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.List;
-import java.nio.file.DirectoryStream;
 
 /**
  * Tells a bare mount point from a local directory. Both files have the format of fstab(5).
@@ -20,10 +20,14 @@ import java.nio.file.DirectoryStream;
  */
 record MountTable(Path declaredMounts, Path activeMounts, List<Path> unitDirectories) {
   static final MountTable SYSTEM =
-      new MountTable(Path.of("/etc/fstab"), Path.of("/proc/self/mounts"), List.of(Path.of("/etc/systemd/system"), Path.of("/run/systemd/system")));
+      new MountTable(
+          Path.of("/etc/fstab"),
+          Path.of("/proc/self/mounts"),
+          List.of(Path.of("/etc/systemd/system"), Path.of("/run/systemd/system")));
 
   private static final Pattern ENTRY = Pattern.compile("(?m)^[ \\t]*[^#\\s]\\S*[ \\t]+(/\\S+)");
-  private static final Pattern UNIT_ENTRY = Pattern.compile("(?m)^[ \\t]*Where[ \\t]*=[ \\t]*(/.*\\S)");
+  private static final Pattern UNIT_ENTRY =
+      Pattern.compile("(?m)^[ \\t]*Where[ \\t]*=[ \\t]*(/.*\\S)");
   private static final Pattern OCTAL_ESCAPE = Pattern.compile("\\\\([01][0-7]{2})");
 
   /** Throws if the real path {@code directory} belongs on a file system that is not mounted. */
@@ -45,8 +49,8 @@ record MountTable(Path declaredMounts, Path activeMounts, List<Path> unitDirecto
   }
 
   /** {@code activeLength} is that of the innermost active mount point of {@code directory}. */
-  private static void checkDeclaration(Path file, Pattern entryPattern, Path directory, int activeLength)
-      throws IOException {
+  private static void checkDeclaration(
+      Path file, Pattern entryPattern, Path directory, int activeLength) throws IOException {
     if (!Files.isRegularFile(file) || !Files.isReadable(file)) {
       return;
     }
@@ -61,7 +65,8 @@ record MountTable(Path declaredMounts, Path activeMounts, List<Path> unitDirecto
   /**
    * Returns the innermost mount point of {@code table} that contains {@code directory}, except /.
    */
-  private static Optional<String> findMountPoint(Path table, Pattern entryPattern, Path directory) throws IOException {
+  private static Optional<String> findMountPoint(Path table, Pattern entryPattern, Path directory)
+      throws IOException {
     return entryPattern
         .matcher(new String(Files.readAllBytes(table), StandardCharsets.UTF_8))
         .results()

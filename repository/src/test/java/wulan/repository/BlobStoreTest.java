@@ -177,7 +177,8 @@ class BlobStoreTest {
         new MountTable(
             Files.writeString(
                 directory.resolve("fstab"), rootEntry + "#old " + directory + " nfs\n" + entry),
-            Files.writeString(directory.resolve("mounts"), rootEntry), List.of());
+            Files.writeString(directory.resolve("mounts"), rootEntry),
+            List.of());
     BlobStore store = new FileBlobStore(mountPoint.resolve("market"), mounts);
 
     assertThatThrownBy(() -> store.replaceRegister("root", null, new byte[1]))
@@ -199,7 +200,8 @@ class BlobStoreTest {
         units.resolve("backups.mount"), "[Mount]\nWhat=nas:/backups\nWhere=" + mountPoint + "\n");
     Files.writeString(units.resolve("other.mount"), "[Mount]\n#Where=" + directory + "\n");
     MountTable mounts =
-        new MountTable(directory.resolve("absent"), table, List.of(directory.resolve("none"), units));
+        new MountTable(
+            directory.resolve("absent"), table, List.of(directory.resolve("none"), units));
     BlobStore store = new FileBlobStore(mountPoint.resolve("market"), mounts);
 
     assertThatThrownBy(() -> store.replaceRegister("root", null, new byte[1]))
@@ -214,7 +216,8 @@ class BlobStoreTest {
   void startsNoRepositoryInAnUndeclaredMountPoint() throws IOException {
     Path table = Files.writeString(directory.resolve("table"), "/dev/sda1 / ext4 defaults 0 1\n");
     Path mountPoint = Files.createDirectory(directory.resolve("backups"));
-    BlobStore store = new FileBlobStore(mountPoint.resolve("market"), new MountTable(table, table, List.of()));
+    BlobStore store =
+        new FileBlobStore(mountPoint.resolve("market"), new MountTable(table, table, List.of()));
 
     assertThatThrownBy(() -> store.replaceRegister("root", null, new byte[1]))
         .hasMessageContaining("not mounted");

@@ -22,6 +22,7 @@ import wulan.runtime.NodeRuntime;
 import wulan.runtime.network.Lane;
 import wulan.runtime.network.NodeAddress;
 import wulan.server.runtime.DataDirectory;
+import wulan.server.runtime.DirectoryStamp;
 import wulan.server.runtime.HeapMonitor;
 import wulan.server.runtime.ProcessRuntime;
 import wulan.server.security.HandshakeExecutors;
@@ -30,7 +31,6 @@ import wulan.server.security.SecurityDirectory;
 import wulan.transport.ChannelSecurity;
 import wulan.transport.EventLoops;
 import wulan.transport.LoopScheduler;
-import wulan.server.runtime.DirectoryStamp;
 
 /** A running node: its runtime, its modules and its two ports. */
 public final class Node implements Closeable {

@@ -10,8 +10,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import wulan.server.launcher.NodeClient;
 import wulan.api.page.PageCursor;
+import wulan.server.launcher.NodeClient;
 
 /**
  * A credential for a filtered alias reveals nothing about the documents that the filter excludes.
@@ -224,7 +224,8 @@ class ConfinedCredentialTest extends SecureClusterFixture {
     }
     assertThat(ids).containsExactlyInAnyOrder("a", "b", "c");
     PageCursor cursor = PageCursor.parseToken(token);
-    PageCursor.Position position = new PageCursor.Position(cursor.organic().lastHit(), 1, List.of());
+    PageCursor.Position position =
+        new PageCursor.Position(cursor.organic().lastHit(), 1, List.of());
     for (PageCursor forged :
         List.of(
             new PageCursor(1, position, cursor.promoted(), cursor.origin()),

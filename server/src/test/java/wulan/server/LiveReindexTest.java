@@ -412,12 +412,17 @@ class LiveReindexTest {
   @CsvSource({"inherited,,all", "overridden,1,1"})
   void movesTheRequiredCopiesWithTheAlias(String alias, String ownValue, String expectedValue) {
     String setting = "{'index.write.wait_for_active_shards':'%s'}";
-    createIndices(alias, 1, ownValue == null ? "{}" : "{'settings':" + setting.formatted(ownValue) + "}");
+    createIndices(
+        alias, 1, ownValue == null ? "{}" : "{'settings':" + setting.formatted(ownValue) + "}");
     cluster.sendExpecting(200, "PUT", "/" + alias + "/_settings", setting.formatted("all"));
 
     swapAlias(200, alias, "");
 
-    assertThat(cluster.sendOk("GET", "/" + alias + "/_settings", null).path(alias + "-2").findValuesAsText("wait_for_active_shards"))
+    assertThat(
+            cluster
+                .sendOk("GET", "/" + alias + "/_settings", null)
+                .path(alias + "-2")
+                .findValuesAsText("wait_for_active_shards"))
         .containsExactly(expectedValue);
   }
 
@@ -425,7 +430,10 @@ class LiveReindexTest {
   void refusesADestinationWithFewerCopiesThanTheSourceRequires() {
     createIndices("redundant", 1, "{'settings':{'number_of_replicas':0}}");
     cluster.sendExpecting(
-        200, "PUT", "/redundant/_settings", "{'number_of_replicas':1,'index.write.wait_for_active_shards':2}");
+        200,
+        "PUT",
+        "/redundant/_settings",
+        "{'number_of_replicas':1,'index.write.wait_for_active_shards':2}");
 
     assertThat(swapAlias(400, "redundant", "").toString()).contains("wait_for_active_shards");
   }

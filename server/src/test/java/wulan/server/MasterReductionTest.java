@@ -2,6 +2,7 @@ package wulan.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -11,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.runtime.network.NodeAddress;
-import java.nio.file.Files;
 
 /** Three masters, node-0 to node-2, become one. */
 class MasterReductionTest {

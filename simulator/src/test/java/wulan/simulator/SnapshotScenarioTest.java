@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
@@ -38,8 +40,6 @@ import wulan.state.backup.SnapshotSpec;
 import wulan.state.job.Job;
 import wulan.state.node.NodeInfo;
 import wulan.state.settings.Settings;
-import java.util.ArrayList;
-import java.util.Arrays;
 
 /** Schedules, retention and the verification of repositories, in a whole cluster. */
 class SnapshotScenarioTest {
@@ -268,7 +268,8 @@ class SnapshotScenarioTest {
     NodeProcess client = getClient();
     List<Integer> statuses = new ArrayList<>();
 
-    for (Job.CredentialId credential : Arrays.asList(new Job.CredentialId("deleted", "hash"), null)) {
+    for (Job.CredentialId credential :
+        Arrays.asList(new Job.CredentialId("deleted", "hash"), null)) {
       assertThat(checked.cluster.getRepository().readBlob(name)).hasSize(1);
       client.executeTask(
           () ->

@@ -98,8 +98,7 @@ final class PageComposer {
       // The gaps between sequence numbers count the documents that a confined client cannot read.
       long seqNo = body.isConfined() && PageComposer.this.start.origin() != null ? 0 : last.seqNo();
       return new PageCursor.Position(
-          new Hit(
-              last.shardOrdinal(), seqNo, 0, last.score(), last.sortValues(), null, null),
+          new Hit(last.shardOrdinal(), seqNo, 0, last.score(), last.sortValues(), null, null),
           nextIndex,
           listTiedHits(start));
     }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashSet;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.Hit;
@@ -14,7 +15,6 @@ import wulan.runtime.WulanException;
 import wulan.runtime.codec.BinaryReader;
 import wulan.runtime.codec.BinaryWriter;
 import wulan.runtime.codec.Since;
-import java.util.stream.Stream;
 
 /**
  * The end of a composed page. The hits up to each position have been shown or skipped, so they

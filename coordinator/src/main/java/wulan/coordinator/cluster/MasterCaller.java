@@ -14,6 +14,7 @@ import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.EncodedMessage;
+import wulan.runtime.codec.Feature;
 import wulan.runtime.disk.NodeFormat;
 import wulan.runtime.network.Lane;
 import wulan.runtime.network.Message;
@@ -21,10 +22,9 @@ import wulan.runtime.network.NodeAddress;
 import wulan.runtime.network.Request;
 import wulan.runtime.network.Rpc;
 import wulan.state.ClusterState;
+import wulan.state.ClusterView;
 import wulan.state.MasterRequest;
 import wulan.state.job.Job;
-import wulan.state.ClusterView;
-import wulan.runtime.codec.Feature;
 
 /** Sends calls to the elected master, again after each failure or election. State loop only. */
 final class MasterCaller {
@@ -76,7 +76,11 @@ final class MasterCaller {
       callback.onFailure(WulanException.convertException(exception));
       return;
     }
-    startCall(new SubmitAttempts(nextRequestId++, encoded, credential), credential, timeoutNanos, callback);
+    startCall(
+        new SubmitAttempts(nextRequestId++, encoded, credential),
+        credential,
+        timeoutNanos,
+        callback);
   }
 
   <R extends Message> void callMaster(Request<R> request, long timeoutNanos, Callback<R> callback) {
@@ -84,7 +88,10 @@ final class MasterCaller {
   }
 
   private <R extends Message> void startCall(
-      Supplier<Request<R>> attempts, Job.@Nullable CredentialId credential, long timeoutNanos, Callback<R> callback) {
+      Supplier<Request<R>> attempts,
+      Job.@Nullable CredentialId credential,
+      long timeoutNanos,
+      Callback<R> callback) {
     if (calls.size() >= MAX_CALL_COUNT) {
       callback.onFailure(
           WulanException.createRejection(MAX_CALL_COUNT + " requests wait for the master"));
@@ -132,7 +139,11 @@ final class MasterCaller {
     private int retryCount;
     private boolean wasSent;
 
-    Call(Supplier<Request<R>> attempts, Job.@Nullable CredentialId credential, long timeoutNanos, Callback<R> callback) {
+    Call(
+        Supplier<Request<R>> attempts,
+        Job.@Nullable CredentialId credential,
+        long timeoutNanos,
+        Callback<R> callback) {
       this.attempts = attempts;
       this.credential = credential;
       this.callback = callback;
@@ -177,12 +188,14 @@ final class MasterCaller {
                     ? new WulanException(
                         503,
                         "process_cluster_event_timeout_exception",
-                        refusal.getMessage() + ", and an earlier attempt can have taken effect")
+                        refusal.getFailure().reason()
+                            + ", and an earlier attempt can have taken effect")
                     : refusal);
         return false;
       }
       if (!hasLease) {
-        attempt = lane.scheduler().scheduleTask(RETRY_DELAYS.computeDelayNanos(0), this::sendRequest);
+        attempt =
+            lane.scheduler().scheduleTask(RETRY_DELAYS.computeDelayNanos(0), this::sendRequest);
       }
       return hasLease;
     }

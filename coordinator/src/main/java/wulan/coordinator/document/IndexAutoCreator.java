@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import wulan.api.document.DocumentWrite;
 import wulan.api.write.WriteItem;
 import wulan.runtime.Callback;
@@ -23,10 +24,9 @@ import wulan.state.MasterClient;
 import wulan.state.index.CreateIndexRequest;
 import wulan.state.index.IndexNames;
 import wulan.state.index.IndexResolver;
+import wulan.state.job.Job;
 import wulan.state.settings.ClusterSettings;
 import wulan.state.settings.Settings;
-import wulan.state.job.Job;
-import org.jspecify.annotations.Nullable;
 
 /** Creates the missing indices that writes address, with one master request for each name. */
 final class IndexAutoCreator {
@@ -42,12 +42,13 @@ final class IndexAutoCreator {
 
   /**
    * Calls {@code next}, inline if nothing is missing, with the failure of each name that was not
-   * created. The master refuses each creation once the credential {@code credentialName} of {@code state} is deleted.
+   * created. The master refuses each creation once the credential {@code credentialName} of {@code
+   * state} is deleted.
    */
   void createMissingIndices(
       ClusterState state,
       List<DocumentWrite> writes,
- @Nullable String credentialName,
+      @Nullable String credentialName,
       long deadlineNanos,
       Consumer<Map<String, Failure>> next) {
     Set<String> missingNames = null;
@@ -104,7 +105,11 @@ final class IndexAutoCreator {
   }
 
   private void createIndex(
-      ClusterState state, String name, @Nullable String credentialName, long deadlineNanos, Callback<ClusterState> callback) {
+      ClusterState state,
+      String name,
+      @Nullable String credentialName,
+      long deadlineNanos,
+      Callback<ClusterState> callback) {
     try {
       IndexNames.validateIndexName(name);
       checkCreationAllowed(state, name);
@@ -120,11 +125,13 @@ final class IndexAutoCreator {
             Json.createObject(),
             List.of());
     // Once the write is acknowledged, a get through any other node must find the index.
-    masterClient.bindCredential(Job.CredentialId.findInState(state, credentialName)).submitRequest(
-        request,
-        MasterClient.Completion.VISIBLE,
-        Math.max(MIN_TIMEOUT_NANOS, deadlineNanos - scheduler.getNanos()),
-        callback);
+    masterClient
+        .bindCredential(Job.CredentialId.findInState(state, credentialName))
+        .submitRequest(
+            request,
+            MasterClient.Completion.VISIBLE,
+            Math.max(MIN_TIMEOUT_NANOS, deadlineNanos - scheduler.getNanos()),
+            callback);
   }
 
   private static void checkCreationAllowed(ClusterState state, String name) {

@@ -7,17 +7,17 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.coordinator.cluster.ControlPlaneCluster.ApplyChanges;
 import wulan.coordinator.cluster.ControlPlaneCluster.Node;
+import wulan.master.protocol.MasterCalls;
 import wulan.runtime.Callback;
 import wulan.runtime.Nanos;
+import wulan.runtime.network.Rpc;
 import wulan.state.Credential;
 import wulan.state.MasterClient;
 import wulan.state.StateChange;
 import wulan.state.job.Job;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import wulan.runtime.network.Rpc;
-import wulan.master.protocol.MasterCalls;
 
 class RevokedCredentialTest {
   /** The credential is kept, deleted, or replaced by one with the same name. */
@@ -77,7 +77,8 @@ class RevokedCredentialTest {
 
   @ParameterizedTest
   @CsvSource({"hash,true", ",false", "other,false"})
-  void cutOffNodeOfAnUnfinalizedClusterRepeatsOnlyAnAuthorizedRequest(String laterHash, boolean expectsIndex) {
+  void cutOffNodeOfAnUnfinalizedClusterRepeatsOnlyAnAuthorizedRequest(
+      String laterHash, boolean expectsIndex) {
     assertThat(createsIndexInUnfinalizedCluster(laterHash, false)).isEqualTo(expectsIndex);
   }
 
@@ -105,7 +106,7 @@ class RevokedCredentialTest {
               source.equals(sender.getAddress())
                       && message instanceof Rpc.Call call
                       && call.request() instanceof MasterCalls.Submit
-                  ? Nanos.ofMillis(700)
+                  ? Nanos.ofMillis(300)
                   : 0);
     } else {
       cluster.network.partitionNetwork(

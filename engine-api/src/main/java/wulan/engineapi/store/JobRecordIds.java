@@ -1,8 +1,8 @@
 package wulan.engineapi.store;
 
-import wulan.runtime.Limit;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.IndexUuid;
+import wulan.runtime.Limit;
 
 /** The IDs under which a store keeps the records of jobs. No client can write one of them. */
 public final class JobRecordIds {
@@ -18,8 +18,15 @@ public final class JobRecordIds {
   private JobRecordIds() {}
 
   /** Returns the ID of the skip record of a document with {@code routing} in {@code source}. */
-  public static String createSkipId(long jobId, IndexUuid source, @Nullable String routing, String id) {
-    return SKIP_ID_PREFIX + jobId + ":" + source + ":" + (routing == null ? ":" : routing.length() + ":" + routing) + id;
+  public static String createSkipId(
+      long jobId, IndexUuid source, @Nullable String routing, String id) {
+    return SKIP_ID_PREFIX
+        + jobId
+        + ":"
+        + source
+        + ":"
+        + (routing == null ? ":" : routing.length() + ":" + routing)
+        + id;
   }
 
   /** Returns whether {@code id} is that of the root of the cursors, a page or a skip. */

@@ -22,6 +22,7 @@ import wulan.state.index.Alias;
 import wulan.state.index.IndexBlock;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexResolver;
+import wulan.state.index.IndexSettings;
 import wulan.state.index.IndexState;
 import wulan.state.index.IndexValidator;
 import wulan.state.index.Rerouting;
@@ -30,7 +31,6 @@ import wulan.state.job.IndexSwap.Phase;
 import wulan.state.job.Job;
 import wulan.state.shard.PrimaryTerms;
 import wulan.state.shard.ShardRouting;
-import wulan.state.index.IndexSettings;
 
 /**
  * Moves the two indices of a live reindex through their {@linkplain Phase phases}. A method does
@@ -220,12 +220,20 @@ final class SwapTransitions {
   }
 
   /** The writes through an alias keep their redundancy, unless the destination states its own. */
-  private static IndexMetadata inheritRequiredCopies(IndexMetadata source, IndexMetadata destination) {
+  private static IndexMetadata inheritRequiredCopies(
+      IndexMetadata source, IndexMetadata destination) {
     String key = IndexSettings.REQUIRED_COPY_COUNT.key();
     String value = source.settings().getString(key);
-    return value == null || destination.settings().getString(key) != null
-        ? destination
-        : destination.withSettings(destination.settings().withSetting(key, value));
+    if (value == null || destination.settings().getString(key) != null) {
+      return destination;
+    }
+    IndexMetadata inherited =
+        destination.withSettings(destination.settings().withSetting(key, value));
+    IndexSettings.checkRequiredCopyCount(
+        inherited
+            .settings()
+            .withSetting(IndexSettings.REPLICA_COUNT.key(), inherited.replicaCount()));
+    return inherited;
   }
 
   private void checkFilter(Alias alias, IndexMetadata source, IndexMetadata destination) {

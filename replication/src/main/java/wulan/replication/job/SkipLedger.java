@@ -3,7 +3,10 @@ package wulan.replication.job;
 import static wulan.engineapi.store.JobRecordIds.COUNTED_ROUTING;
 
 import java.io.IOException;
+import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wulan.api.write.WriteItem;
@@ -12,9 +15,6 @@ import wulan.engineapi.store.StoredDocument;
 import wulan.replication.job.CursorRecord.Outcome;
 import wulan.replication.version.CopyDecision;
 import wulan.replication.version.CopyDecision.Counting;
-import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 
 /**
  * Counts each document that the script of a reindex skips once, although the job reads it again
@@ -130,6 +130,7 @@ final class SkipLedger {
   }
 
   private String createId(WriteItem item, @Nullable String routing) {
-    return JobRecordIds.createSkipId(batch.jobId(), Objects.requireNonNull(batch.source()).index(), routing, item.id());
+    return JobRecordIds.createSkipId(
+        batch.jobId(), Objects.requireNonNull(batch.source()).index(), routing, item.id());
   }
 }

@@ -1,19 +1,19 @@
 package wulan.rest.search;
 
 import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.AggregationType;
 import wulan.api.query.Fuzziness;
 import wulan.api.query.MatchOptions;
 import wulan.api.query.Query;
+import wulan.api.search.FetchOptions;
 import wulan.api.search.HitsRequest;
 import wulan.api.search.SearchBody;
-import wulan.runtime.codec.RecordTrees;
-import java.util.List;
-import java.util.regex.Matcher;
 import wulan.api.search.SortKey;
-import wulan.api.search.FetchOptions;
+import wulan.runtime.codec.RecordTrees;
 
 /**
  * Detects searches whose response can depend on documents that an alias's filter excludes. It
@@ -45,7 +45,11 @@ final class TermDisclosure {
     }
     List<SortKey> sort =
         hits.sort().stream()
-            .map(key -> key instanceof SortKey.Doc ? SortKey.Field.createKey("_id", key.descending()) : key)
+            .map(
+                key ->
+                    key instanceof SortKey.Doc
+                        ? SortKey.Field.createKey("_id", key.descending())
+                        : key)
             .toList();
     return body.withHits(
         new HitsRequest(hits.from(), hits.size(), sort, hits.trackScores(), hits.fetch()));
@@ -73,7 +77,8 @@ final class TermDisclosure {
             escape ->
                 escape.group(1) == null
                     ? ""
-                    : Matcher.quoteReplacement(Character.toString(Integer.parseInt(escape.group(1), 16))));
+                    : Matcher.quoteReplacement(
+                        Character.toString(Integer.parseInt(escape.group(1), 16))));
   }
 
   private static boolean isDisclosure(Record part) {

@@ -51,7 +51,8 @@ record RepositoryRoutes(AdminContext context, SnapshotService service) {
         request,
         (state, callback) ->
             service
-.bindCredential(request.getAuthorizer().findCredentialId()).getRegistrationCheck()
+                .bindCredential(request.getAuthorizer().findCredentialId())
+                .getRegistrationCheck()
                 .prepareRegistration(
                     state,
                     definition,
@@ -154,7 +155,8 @@ record RepositoryRoutes(AdminContext context, SnapshotService service) {
             (state, callback) ->
                 service
                     .getClient()
-.bindCredential(request.getAuthorizer().findCredentialId()).sweepRepository(
+                    .bindCredential(request.getAuthorizer().findCredentialId())
+                    .sweepRepository(
                         state.backups().getRepository(name),
                         true,
                         callback.onResult(

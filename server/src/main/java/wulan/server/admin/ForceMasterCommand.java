@@ -10,8 +10,8 @@ import wulan.master.service.RollbackConsent;
 import wulan.master.service.StoredState;
 import wulan.runtime.NodeId;
 import wulan.server.runtime.DataDirectory;
-import wulan.state.ClusterState;
 import wulan.server.runtime.DirectoryStamp;
+import wulan.state.ClusterState;
 
 /**
  * Reduces the masters to one, or recovers a cluster whose majority of master disks is destroyed.

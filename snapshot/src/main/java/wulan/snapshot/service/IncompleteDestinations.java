@@ -1,9 +1,11 @@
 package wulan.snapshot.service;
 
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.disk.CorruptDataException;
 import wulan.snapshot.repository.Repository;
 import wulan.snapshot.repository.RepositoryFormat.IndexContent;
 import wulan.snapshot.repository.SnapshotEntry;
@@ -11,8 +13,6 @@ import wulan.state.backup.ShardOutcome;
 import wulan.state.index.IndexMetadata;
 import wulan.state.job.IndexSwap;
 import wulan.state.job.IndexSwap.Phase;
-import wulan.runtime.disk.CorruptDataException;
-import java.nio.file.NoSuchFileException;
 
 /**
  * Recognizes the indices of one snapshot that a live reindex was still filling. A snapshot has the
@@ -67,7 +67,9 @@ final class IncompleteDestinations {
       List<IndexSwap> swaps = new ArrayList<>();
       for (SnapshotEntry.Index index : entry.indices()) {
         IndexSwap swap = findSwap(index);
-        if (swap != null && swap.phase() == Phase.REPLACED && swap.version() > entry.startVersion()) {
+        if (swap != null
+            && swap.phase() == Phase.REPLACED
+            && swap.version() > entry.startVersion()) {
           swaps.add(swap);
         }
       }

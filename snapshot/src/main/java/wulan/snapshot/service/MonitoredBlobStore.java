@@ -22,7 +22,8 @@ import wulan.snapshot.repository.RepositoryUnavailableException;
  *
  * @param changeCheck runs before each call that changes the store, and throws to prevent it
  */
-record MonitoredBlobStore(BlobStore store, AtomicLong callCount, Runnable changeCheck) implements BlobStore {
+record MonitoredBlobStore(BlobStore store, AtomicLong callCount, Runnable changeCheck)
+    implements BlobStore {
   /** Bounds the duration of one call. */
   private static final int MAX_DELETED_COUNT = 1000;
 
@@ -47,7 +48,7 @@ record MonitoredBlobStore(BlobStore store, AtomicLong callCount, Runnable change
 
   @Override
   public void writeBlob(String name, byte[] bytes, int length) throws IOException {
-changeCheck.run();
+    changeCheck.run();
     runAction(() -> store.writeBlob(name, bytes, length));
   }
 
@@ -70,7 +71,7 @@ changeCheck.run();
   public void deleteBlobs(List<String> names) throws IOException {
     for (int from = 0; from < names.size(); from += MAX_DELETED_COUNT) {
       List<String> batch = names.subList(from, Math.min(names.size(), from + MAX_DELETED_COUNT));
-changeCheck.run();
+      changeCheck.run();
       runAction(() -> store.deleteBlobs(batch));
     }
   }
@@ -83,7 +84,7 @@ changeCheck.run();
   @Override
   public boolean replaceRegister(String name, @Nullable String expectedTag, byte[] bytes)
       throws IOException {
-changeCheck.run();
+    changeCheck.run();
     return runCall(() -> store.replaceRegister(name, expectedTag, bytes));
   }
 
@@ -94,7 +95,7 @@ changeCheck.run();
 
   @Override
   public void deleteRegister(String name) throws IOException {
-changeCheck.run();
+    changeCheck.run();
     runAction(() -> store.deleteRegister(name));
   }
 

@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
+import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
@@ -23,11 +24,10 @@ import wulan.snapshot.repository.Repository;
 import wulan.snapshot.repository.RepositorySweep;
 import wulan.snapshot.repository.RepositoryUnavailableException;
 import wulan.snapshot.repository.SnapshotEntry;
+import wulan.state.ClusterView;
 import wulan.state.backup.BackupFailures;
 import wulan.state.backup.RepositoryDefinition;
-import wulan.state.ClusterView;
 import wulan.state.job.Job;
-import wulan.runtime.Nanos;
 
 /** Runs the blocking work on repositories in a pool. Data loop only. */
 public final class RepositoryClient {
@@ -136,7 +136,8 @@ public final class RepositoryClient {
         .submitTask(
             () -> {
               try {
-                BlobStore store = new MonitoredBlobStore(openStore(definition), callCount, changeCheck);
+                BlobStore store =
+                    new MonitoredBlobStore(openStore(definition), callCount, changeCheck);
                 return task.runTask(new Repository(definition, store, formatVersion));
               } catch (IOException exception) {
                 String reason = "[" + definition.name() + "] " + describeException(exception);

@@ -40,7 +40,8 @@ public final class SnapshotService {
   private final RegistrationCheck registrationCheck;
   private boolean releasingClients;
 
-  public SnapshotService(NodeRuntime runtime, ClusterView view, MasterClient masterClient, BlobStore.Factory stores) {
+  public SnapshotService(
+      NodeRuntime runtime, ClusterView view, MasterClient masterClient, BlobStore.Factory stores) {
     Lane lane = runtime.getLane(Lane.Kind.DATA);
     this.runtime = runtime;
     scheduler = lane.scheduler();
@@ -60,7 +61,10 @@ public final class SnapshotService {
     this.credential = credential;
     registrationCheck =
         new RegistrationCheck(
-            scheduler, client.bindCredential(credential), verifier, original.registrationCheck.stores());
+            scheduler,
+            client.bindCredential(credential),
+            verifier,
+            original.registrationCheck.stores());
   }
 
   /** Returns a service for one request, which starts nothing once {@code credential} is deleted. */
@@ -105,16 +109,19 @@ public final class SnapshotService {
       ClusterState state, String repositoryName, long timeoutNanos, Callback<Unit> callback) {
     RepositoryDefinition definition = state.backups().getRepository(repositoryName);
 
-    client.bindCredential(credential).runAction(
-        definition,
-        repository -> new RetentionRegister(repository, SnapshotOwner.getId(state)).deleteContent(),
-        callback.onResult(
-            _ ->
-                masterClient.submitRequest(
-                    new BackupRequest.RecordContest(definition, false),
-                    MasterClient.Completion.VISIBLE,
-                    timeoutNanos,
-                    callback.onResult(_ -> callback.onSuccess(Unit.INSTANCE)))));
+    client
+        .bindCredential(credential)
+        .runAction(
+            definition,
+            repository ->
+                new RetentionRegister(repository, SnapshotOwner.getId(state)).deleteContent(),
+            callback.onResult(
+                _ ->
+                    masterClient.submitRequest(
+                        new BackupRequest.RecordContest(definition, false),
+                        MasterClient.Completion.VISIBLE,
+                        timeoutNanos,
+                        callback.onResult(_ -> callback.onSuccess(Unit.INSTANCE)))));
   }
 
   /** Creates the indices of a restore, and calls back with its run once that is acknowledged. */

@@ -44,7 +44,18 @@ class IncompleteDestinationsTest {
     IncompleteDestinations destinations =
         new IncompleteDestinations(
             new SnapshotEntry(
-                1, 1, "during", 1, START_VERSION, 0, null, false, Json.createObject(), indices, null, 0),
+                1,
+                1,
+                "during",
+                1,
+                START_VERSION,
+                0,
+                null,
+                false,
+                Json.createObject(),
+                indices,
+                null,
+                0),
             _ -> new IndexContent(source, List.of()));
 
     assertThat(destinations.containsIndex(destination, createShards(FIRST_TERM + termDistance)))
@@ -59,7 +70,13 @@ class IncompleteDestinationsTest {
 
   private static IndexMetadata createIndex(long id, IndexSwap swap) {
     return new IndexMetadata(
-            new IndexUuid(id), "listings-" + id, 1, 0, Settings.EMPTY, Mapping.EMPTY, new TreeMap<>())
+            new IndexUuid(id),
+            "listings-" + id,
+            1,
+            0,
+            Settings.EMPTY,
+            Mapping.EMPTY,
+            new TreeMap<>())
         .withSwap(swap);
   }
 }

@@ -6,12 +6,12 @@ import wulan.runtime.Failure;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
+import wulan.runtime.WulanException;
 import wulan.runtime.codec.EncodedMessage;
 import wulan.runtime.codec.Since;
 import wulan.runtime.network.Message;
 import wulan.state.ClusterState;
 import wulan.state.Credential;
-import wulan.runtime.WulanException;
 
 /**
  * A long operation that survives the restart of any node. The masters know who runs it and whether
@@ -72,7 +72,9 @@ public record Job(
 
   /** The hash distinguishes a credential from a later one with the same name. */
   public record CredentialId(String name, String secretHash) {
-    /** Returns the ID that {@code name} has in {@code state}; it exists nowhere if that has none. */
+    /**
+     * Returns the ID that {@code name} has in {@code state}; it exists nowhere if that has none.
+     */
     public static @Nullable CredentialId findInState(ClusterState state, @Nullable String name) {
       if (name == null) {
         return null;
@@ -84,7 +86,8 @@ public record Job(
     /** Throws a 401 unless the credential {@link #existsIn} {@code state}. */
     public void checkExists(ClusterState state) {
       if (!existsIn(state)) {
-        throw new WulanException(401, "security_exception", "the credential [" + name + "] was deleted");
+        throw new WulanException(
+            401, "security_exception", "the credential [" + name + "] was deleted");
       }
     }
 
