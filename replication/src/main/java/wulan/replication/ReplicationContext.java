@@ -18,7 +18,6 @@ import wulan.replication.shard.DiskMonitor;
 import wulan.replication.write.AttemptTable;
 import wulan.replication.write.ImportWindow;
 import wulan.replication.write.SlowScriptQueue;
-import wulan.replication.write.WritePacer;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
@@ -76,7 +75,6 @@ public final class ReplicationContext {
   public final ImportWindow importWindow;
 
   public final AttemptTable attempts;
-  public final WritePacer pacer;
   public final RemovalAcknowledgements removalAcknowledgements;
   public final AlignedTimer refreshTimer;
   public final RecoveryThrottle throttle;
@@ -137,7 +135,6 @@ public final class ReplicationContext {
     this.importExecutor = runtime.getExecutor(NodeRuntime.Pool.IMPORT, scheduler);
     this.importWindow = new ImportWindow(scheduler);
     this.attempts = new AttemptTable(options.requestTableSize());
-    this.pacer = new WritePacer(scheduler);
     this.peerProber = new PeerProber(runtime);
     this.removalAcknowledgements = new RemovalAcknowledgements(scheduler, masterClient);
     this.walMarks =

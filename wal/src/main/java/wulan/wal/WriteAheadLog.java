@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.runtime.Callback;
-import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Unit;
@@ -42,8 +41,6 @@ public final class WriteAheadLog {
   /** Two groups with parity. With one, the record of each release would fill another segment. */
   private static final int MIN_SEGMENT_BYTES = 4 * Group.BLOCK_BYTES;
 
-  private static final int MAX_DELAYED_BYTES = 128 << 10;
-  private static final long TIMER_TOLERANCE_NANOS = 500_000;
   private static final long WRITE_RETRY_NANOS = Nanos.ofMillis(200);
 
   /** Receives the log's content at startup, in order. */
@@ -90,9 +87,6 @@ public final class WriteAheadLog {
   private @Nullable Group openGroup;
   private @Nullable Group writingGroup;
   private @Nullable Group writtenGroup;
-  private @Nullable Cancellable sealTimer;
-  private boolean sealDue;
-  private long sealTimerNanos;
   private boolean frozen;
   private boolean recycling;
   private boolean recyclingRequested;
@@ -165,34 +159,17 @@ public final class WriteAheadLog {
   }
 
   /**
-   * Adds a record, and returns its position, which only grows. Its fsync may wait up to {@code
-   * syncDelayNanos} for other records. Consumes {@code record}, and does not retain it.
+   * Adds a record, and returns its position, which only grows. Consumes {@code record}, and does not retain it.
    */
-  public long appendRecord(ByteBuffer record, long syncDelayNanos) {
+  public long appendRecord(ByteBuffer record) {
     if (openGroup == null) {
       boolean hasParity = Feature.LOG_REDUNDANCY.isEnabled(runtime.getFormat().getVersion());
       openGroup =
           new Group(getLogId(), nextGroupPosition, sealedEndPosition, hasParity, writtenGroup);
       writtenGroup = null;
+      scheduler.executeTask(this::sealOpenGroup);
     }
     lastRecordPosition = openGroup.addRecord(record);
-    if (!sealDue) {
-      if (syncDelayNanos <= 0 || openGroup.getLength() > MAX_DELAYED_BYTES) {
-        sealDue = true;
-        scheduler.executeTask(this::sealOpenGroup);
-      } else if (sealTimer == null
-          || scheduler.getNanos() + syncDelayNanos < sealTimerNanos - TIMER_TOLERANCE_NANOS) {
-        cancelSealTimer();
-        sealTimerNanos = scheduler.getNanos() + syncDelayNanos;
-        sealTimer =
-            scheduler.scheduleTask(
-                syncDelayNanos,
-                () -> {
-                  sealDue = true;
-                  sealOpenGroup();
-                });
-      }
-    }
     return lastRecordPosition;
   }
 
@@ -337,11 +314,9 @@ public final class WriteAheadLog {
 
   private void sealOpenGroup() {
     Group group = openGroup;
-    if (group == null || writingGroup != null || !sealDue) {
+    if (group == null || writingGroup != null) {
       return;
     }
-    cancelSealTimer();
-    sealDue = false;
     openGroup = null;
     writingGroup = group;
     sealedEndPosition = group.getEndPosition();
@@ -352,13 +327,6 @@ public final class WriteAheadLog {
     retainedSegments.add(Positions.getSegment(nextGroupPosition));
     syncStartNanos = scheduler.getNanos();
     writeGroup(group);
-  }
-
-  private void cancelSealTimer() {
-    if (sealTimer != null) {
-      sealTimer.cancelTask();
-      sealTimer = null;
-    }
   }
 
   private void writeGroup(Group group) {

@@ -54,7 +54,7 @@ class WriteAheadLogTest {
   }
 
   private long appendDurably(WriteAheadLog log, byte[] record) {
-    long position = log.appendRecord(ByteBuffer.wrap(record), 0);
+    long position = log.appendRecord(ByteBuffer.wrap(record));
     simulation.runUntil(() -> log.getDurablePosition() > position, TIMEOUT_NANOS);
     return position;
   }
@@ -63,7 +63,7 @@ class WriteAheadLogTest {
   void frozenLogReportsNothingMoreAsDurable() throws IOException {
     WriteAheadLog log = openLog();
     long firstPosition = appendDurably(log, new byte[1]);
-    log.appendRecord(ByteBuffer.wrap(new byte[2]), 0);
+    log.appendRecord(ByteBuffer.wrap(new byte[2]));
     log.awaitDurable(() -> fail("a record became durable in a frozen log"));
 
     long frozenPosition = log.freezeLog();
@@ -147,7 +147,7 @@ class WriteAheadLogTest {
     while (machine.isRunning()) {
       byte[] record = new byte[random.nextInt(9_000)];
       random.nextBytes(record);
-      long position = log.appendRecord(ByteBuffer.wrap(record), 0);
+      long position = log.appendRecord(ByteBuffer.wrap(record));
       log.awaitDurable(() -> durable.put(position, record));
       if (durable.size() > 20) {
         durable.remove(durable.firstKey());
@@ -432,7 +432,7 @@ class WriteAheadLogTest {
     WriteAheadLog log = openLog();
     simulation.runFor(TIMEOUT_NANOS);
     machine.getDisk().failNextSync();
-    long position = log.appendRecord(ByteBuffer.wrap(new byte[] {1}), 0);
+    long position = log.appendRecord(ByteBuffer.wrap(new byte[] {1}));
     simulation.runFor(TIMEOUT_NANOS);
     assertThat(machine.getHaltReason()).contains("fsync");
     assertThat(log.getDurablePosition()).isZero();
@@ -446,7 +446,7 @@ class WriteAheadLogTest {
   void resumesWhenFullDiskIsFreed() throws IOException {
     WriteAheadLog log = openLog();
     machine.getDisk().setFull(true);
-    long position = log.appendRecord(ByteBuffer.wrap(new byte[SEGMENT_BYTES * 2]), 0);
+    long position = log.appendRecord(ByteBuffer.wrap(new byte[SEGMENT_BYTES * 2]));
     simulation.runFor(TIMEOUT_NANOS);
     assertThat(log.getOldestPendingSyncNanos()).isGreaterThan(Nanos.ofSeconds(4));
     machine.getDisk().setFull(false);

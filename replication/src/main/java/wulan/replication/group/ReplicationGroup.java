@@ -173,7 +173,7 @@ public final class ReplicationGroup {
       term.recordImport(entries.getLast().operation().seqNo());
       store.applier.recordImport(term.getImportSeqNo());
     }
-    log.appendEntries(entries, context.pacer.recordAppend(), this::updateProgress);
+    log.appendEntries(entries, this::updateProgress);
   }
 
   /**

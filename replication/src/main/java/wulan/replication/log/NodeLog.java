@@ -161,15 +161,11 @@ public final class NodeLog {
   }
 
   long appendRecord(WalRecord record) {
-    return appendRecord(record, 0);
-  }
-
-  long appendRecord(WalRecord record, long syncDelayNanos) {
     writer.truncateBuffer(0);
     writer.setFormatVersion(format.getVersion());
     writer.writeLong(writer.getFormatVersion());
     RECORD_CODEC.writeValue(writer, record);
-    long position = wal.appendRecord(writer.asByteBuffer(), syncDelayNanos);
+    long position = wal.appendRecord(writer.asByteBuffer());
     if (writer.getSize() > MAX_RETAINED_WRITER_BYTES) {
       writer = new BinaryWriter();
     }

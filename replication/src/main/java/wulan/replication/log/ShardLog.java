@@ -183,10 +183,9 @@ public final class ShardLog {
   }
 
   /**
-   * Appends the next entries, and runs {@code onDurable} after their fsync, which waits up to
-   * {@code syncDelayNanos} for other records.
+   * Appends the next entries, and runs {@code onDurable} after their fsync.
    */
-  public void appendEntries(List<LogEntry> entries, long syncDelayNanos, Runnable onDurable) {
+  public void appendEntries(List<LogEntry> entries, Runnable onDurable) {
     long firstSeqNo = entries.getFirst().operation().seqNo();
     Invariants.checkInvariant(
         firstSeqNo == getLastSeqNo() + 1 && !index.damaged,
@@ -199,7 +198,7 @@ public final class ShardLog {
       List<LogEntry> batch = takeBatch(entries.subList(start, entries.size()), BATCH_BYTES);
       long position =
           nodeLog.appendRecord(
-              new WalRecord.Entries(shardId, getCommitPoint(), batch), syncDelayNanos);
+              new WalRecord.Entries(shardId, getCommitPoint(), batch));
       index.addEntries(batch, position, nodeLog.getNanos());
       start += batch.size();
     }
@@ -219,7 +218,7 @@ public final class ShardLog {
     if (entries.isEmpty() || entries.getFirst().operation().seqNo() != getLastSeqNo() + 1) {
       return 0;
     }
-    appendEntries(entries, 0, () -> {});
+    appendEntries(entries, () -> {});
     return entries.size();
   }
 

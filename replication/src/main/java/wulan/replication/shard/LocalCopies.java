@@ -99,7 +99,6 @@ public final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
       }
     }
     context.throttle.applyState(state);
-    context.pacer.applySettings(state);
     context.diskMonitor.updateFloodStage();
     listCopies().forEach(LocalCopy::reconcileState);
     appliedState = state;

@@ -112,7 +112,6 @@ final class Replica {
       int knownCount = (int) (nextSeqNo - append.firstSeqNo());
       log.appendEntries(
           entries.subList(knownCount, entries.size()),
-          context.pacer.getReplicaSyncDelayNanos(),
           this::handleDurable);
     } else if (append.sendTime() != 0) {
       scheduleAck();

@@ -16,15 +16,11 @@ public final class WriteCall {
 
   private static final long MAX_COMMIT_NANOS = Nanos.ofSeconds(5);
 
-  /** A request with this many items for the node is a batch already, and waits for no other. */
-  private static final int MIN_UNPACED_ITEM_COUNT = 8;
-
   final long requestId;
   final AttemptTable.Origin origin;
   public final RefreshPolicy refresh;
   final int requiredCopyCount;
   final boolean imported;
-  final boolean paced;
   public final long deadlineNanos;
   final long arrivalNanos;
 
@@ -45,9 +41,6 @@ public final class WriteCall {
   /** The longest wait of one of the call's shards for its first batch. Data loop only. */
   public long queueNanos;
 
-  /** The shards of a paced call that are admitted and unanswered. Data loop only. */
-  int queuedShardCount;
-
   public WriteCall(
       WriteRequest request,
       AttemptTable.Origin origin,
@@ -57,11 +50,6 @@ public final class WriteCall {
     this.origin = origin;
     this.requestId = request.requestId();
     this.imported = request.imported();
-    int itemCount = 0;
-    for (WriteRequest.Shard shard : request.shards()) {
-      itemCount += shard.items().size();
-    }
-    this.paced = !imported && itemCount < MIN_UNPACED_ITEM_COUNT;
     this.refresh = request.refresh();
     this.requiredCopyCount = request.requiredCopyCount();
     this.deadlineNanos = deadlineNanos;

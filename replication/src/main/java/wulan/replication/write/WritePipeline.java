@@ -487,7 +487,6 @@ public final class WritePipeline {
     unansweredWrites.remove(write);
     locks.releaseLock(write);
     admission.releaseBytes(write, write.bytes);
-    scheduler.recordAnswer(write);
     write.completeWrite(outcome);
   }
 }

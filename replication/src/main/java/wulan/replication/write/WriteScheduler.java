@@ -15,7 +15,7 @@ import wulan.runtime.Cancellable;
 
 /**
  * Queues the writes of one primary, and decides when the next batch starts and from which queue.
- * Small writes start with the node's {@link WritePacer}, and imports with a part of its {@link
+ * Small writes start at once, and imports with a part of its {@link
  * ImportWindow}. Data loop only.
  *
  * <p>Invariant: at most one batch runs, from {@link BatchRunner#startBatch} until {@link
@@ -23,7 +23,7 @@ import wulan.runtime.Cancellable;
  * the log, the store or a replica has too long a backlog.
  */
 final class WriteScheduler {
-  /** Larger writes wait for no pacing interval, and share no pool task with other shards. */
+  /** Larger writes share no pool task with other shards. */
   static final long MAX_SMALL_BATCH_BYTES = 16 << 10;
 
   /** Executes the batches. */
@@ -50,7 +50,6 @@ final class WriteScheduler {
   /** The writes that {@link #suspendWrite} keeps out of their queues, with their wake-ups. */
   private final Map<PendingWrite, List<Cancellable>> suspendedWrites = new LinkedHashMap<>();
 
-  private boolean batchScheduled;
   private boolean batchRunning;
   private boolean awaitingCapacity;
   private boolean paused;
@@ -75,27 +74,14 @@ final class WriteScheduler {
     importParts = new ImportParts(context, group, store, this::startNextBatch);
   }
 
-  /** Queues a write that has just arrived. Follow it with {@link #recordAnswer}. */
+  /** Queues a write that has just arrived. */
   void addWrite(PendingWrite write) {
     write.arrivalNanos = context.scheduler.getNanos();
     getQueue(write).addLast(write);
-    if (write.call.paced && write.call.queuedShardCount++ == 0) {
-      context.pacer.recordArrival();
-    }
     if (!write.call.imported || store.applier.isRecentlySearched()) {
       context.importWindow.recordInteractiveRequest();
     }
-    if (isPaced(write)) {
-      schedulePacedBatch();
-    } else {
-      startNextBatch();
-    }
-  }
-
-  void recordAnswer(PendingWrite write) {
-    if (write.call.paced && --write.call.queuedShardCount == 0) {
-      context.pacer.recordCompletion();
-    }
+    startNextBatch();
   }
 
   /** Puts {@code write}, whose batch has not executed it, at the head of its queue. */
@@ -209,7 +195,7 @@ final class WriteScheduler {
       startBatch(imports, part);
       return;
     }
-    if (runnable && areSmallWritesDue()) {
+    if (runnable && !smallWrites.isEmpty()) {
       startBatch(smallWrites, null);
     }
     if (part != null) {
@@ -222,26 +208,6 @@ final class WriteScheduler {
   private void startBatch(WriteQueue queue, ImportWindow.@Nullable Part part) {
     batchRunning = true;
     runner.startBatch(queue, part);
-  }
-
-  private void schedulePacedBatch() {
-    if (!batchScheduled) {
-      batchScheduled = true;
-      context.pacer.scheduleTask(
-          () -> {
-            batchScheduled = false;
-            startNextBatch();
-          });
-    }
-  }
-
-  private boolean areSmallWritesDue() {
-    return !smallWrites.isEmpty()
-        && (!batchScheduled || !isPaced(smallWrites.getFirst()) || !isPaced(smallWrites.getLast()));
-  }
-
-  private static boolean isPaced(PendingWrite write) {
-    return write.call.paced && write.bytes <= MAX_SMALL_BATCH_BYTES;
   }
 
   private boolean hasCapacity() {

@@ -76,7 +76,7 @@ class LogRewriteTest {
       long seqNo = log.getLastSeqNo() + 1;
       Operation write = new Operation(1, seqNo, "id", null, seqNo + 1, new byte[400], 0, -1, 0);
       expectedRequestIds.add(++lastRequestId);
-      log.appendEntries(List.of(new LogEntry(write, lastRequestId, 0, false)), 0, () -> {});
+      log.appendEntries(List.of(new LogEntry(write, lastRequestId, 0, false)), () -> {});
     } else if (choice == 15 && log.getLastSeqNo() > 2) {
       log.truncateAfter(log.getLastSeqNo() - 3);
       truncateExpected();

@@ -191,7 +191,7 @@ final class LostWalRecordsTest {
     long seqNo = log.getLastSeqNo() + 1;
     Operation write =
         new Operation(primaryTerm, seqNo, "id", null, seqNo + 1, new byte[10], 0, -1, 0);
-    log.appendEntries(List.of(new LogEntry(write, seqNo + 1, 0, false)), 0, () -> {});
+    log.appendEntries(List.of(new LogEntry(write, seqNo + 1, 0, false)), () -> {});
     return syncGroup();
   }
 

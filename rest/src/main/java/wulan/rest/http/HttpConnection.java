@@ -44,6 +44,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final HttpServer server;
   private final BodyBudget budget;
   private final ConnectionTimer timer;
+  private final ConnectionPacer pacer;
   private final Deque<HttpExchange> queuedExchanges = new ArrayDeque<>();
   private @Nullable HttpExchange receivingExchange;
 
@@ -61,10 +62,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** The request that is being executed or answered. */
   private @Nullable HttpExchange activeExchange;
 
-  HttpConnection(HttpServer server, BodyBudget budget, ConnectionTimer timer) {
+  HttpConnection(HttpServer server, BodyBudget budget, ConnectionTimer timer, ConnectionPacer pacer) {
     this.server = server;
     this.budget = budget;
     this.timer = timer;
+    this.pacer = pacer;
   }
 
   @Override
@@ -76,6 +78,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event == ActiveRequests.ABORT_READ) {
+      pacer.startWaitingRequest();
       if (activeExchange != null) {
         activeExchange.abortIfRead();
       }
@@ -247,15 +250,19 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       activeExchange = exchange;
       timer.stopTimeout();
       server.activeRequests().recordRequest(exchange.getRoutePath());
-      exchange.executeRequest(
-          context.executor(),
-          context.alloc(),
-          response -> sendResponse(context, exchange, response));
+      Runnable start =
+          () ->
+              exchange.executeRequest(
+                  context.executor(),
+                  context.alloc(),
+                  response -> sendResponse(context, exchange, response));
+      pacer.startRequest(exchange.isPaceable(), start, System.nanoTime());
     }
   }
 
   private void sendResponse(
       ChannelHandlerContext context, HttpExchange exchange, FullHttpResponse response) {
+    pacer.recordResponse(System.nanoTime());
     HttpRequest request = exchange.getRequest();
     boolean keepAlive = HttpUtil.isKeepAlive(request) && !server.activeRequests().isDraining();
     HttpUtil.setKeepAlive(response.headers(), request.protocolVersion(), keepAlive);

@@ -124,6 +124,13 @@ final class HttpExchange {
     return failure != null;
   }
 
+  /** Returns whether the request may wait for a batch. A large request is a batch by itself. */
+  boolean isPaceable() {
+    return failure == null
+        && body.getLength() <= MAX_INLINE_BYTES
+        && ConnectionPacer.PACED_ROUTES.contains(getRoutePath());
+  }
+
   /** Returns whether the guard has accepted no credential, on a node that needs one. */
   boolean isAnonymous() {
     return authorizer == Authorizer.ANONYMOUS;

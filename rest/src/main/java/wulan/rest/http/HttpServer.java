@@ -4,10 +4,13 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +34,7 @@ public record HttpServer(
     RequestGuard guard,
     RequestObserver observer,
     ActiveRequests activeRequests,
+    RequestPacer pacer,
     @Nullable Supplier<SslContext> sslContext,
     Executor handshakeExecutor,
     long maxBodyBytes) {
@@ -53,6 +57,7 @@ public record HttpServer(
   public ChannelFuture bindAddress(ServerBootstrap bootstrap) {
     BodyBudget budget = new BodyBudget(memory, maxBodyBytes);
     ConnectionLimit connectionLimit = new ConnectionLimit();
+    Map<EventLoop, RequestBatch> batches = new ConcurrentHashMap<>();
     return bootstrap
         .childHandler(
             new ChannelInitializer<>() {
@@ -77,7 +82,7 @@ public record HttpServer(
                                 .setMaxHeaderSize(MAX_HEADER_BYTES)
                                 .setMaxChunkSize(64 * 1024),
                             MAX_PIPELINED_REQUEST_COUNT),
-                        new HttpConnection(HttpServer.this, budget, new ConnectionTimer(channel)));
+                        new HttpConnection(HttpServer.this, budget, new ConnectionTimer(channel), new ConnectionPacer(pacer, batches.computeIfAbsent(channel.eventLoop(), RequestBatch::new))));
               }
             })
         .bind();

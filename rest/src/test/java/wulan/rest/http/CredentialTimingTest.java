@@ -147,6 +147,7 @@ class CredentialTimingTest {
                 new CredentialGuard(() -> Secrets.hashSecret(SECRET), new ScriptedView())),
             _ -> {},
             new ActiveRequests(ReadinessHandler.PATH),
+            new RequestPacer(),
             null,
             Runnable::run,
             100 << 20);
@@ -479,7 +480,7 @@ class CredentialTimingTest {
         .pipeline()
         .addLast(
             new HttpServerCodec(new HttpDecoderConfig(), 8192),
-            new HttpConnection(server, budget, new ConnectionTimer(channel)));
+            new HttpConnection(server, budget, new ConnectionTimer(channel), new ConnectionPacer(server.pacer(), new RequestBatch(channel.eventLoop()))));
     channels.add(channel);
     sendText(channel, text);
     return channel;

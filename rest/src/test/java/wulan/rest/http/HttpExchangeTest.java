@@ -33,6 +33,7 @@ class HttpExchangeTest {
             _ -> Authorizer.UNRESTRICTED,
             _ -> {},
             new ActiveRequests("/ready"),
+            new RequestPacer(),
             null,
             Runnable::run,
             1 << 20);

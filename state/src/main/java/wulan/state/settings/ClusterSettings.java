@@ -129,9 +129,9 @@ public final class ClusterSettings {
       REGISTRY.registerSetting(ofBoolean("search.shared_index.enabled", true));
 
   // Writes.
-  /** The longest time that a small write waits for others to share its fsync; at most 100 ms. */
+  /** The longest time that a write, a get or a search waits for its batch; at most 100 ms. */
   public static final Setting<Long> MAX_WRITE_BATCH_DELAY =
-      REGISTRY.registerSetting(Setting.ofNanos("cluster.write.max_batch_delay", "10ms"));
+      REGISTRY.registerSetting(Setting.ofNanos("cluster.write.max_batch_delay", "20ms"));
 
   /** How long a large bulk request can wait on an overloaded primary; -1 is no limit. */
   public static final Setting<Long> MAX_WRITE_QUEUE_DELAY =
