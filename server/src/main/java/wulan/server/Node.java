@@ -124,7 +124,7 @@ public final class Node implements Closeable {
                 ? assembly.getMetrics()
                 : assembly.getMetrics().addObserver(new AuditLog(dataLoop, security != null)),
             activeRequests,
-            assembly.getRequestPacer(),
+            runtime.getRequestPacer(),
             security == null ? null : security::getHttpContext,
             HandshakeExecutors.createExecutor("http-tls"),
             options.getMaxBodyBytes());

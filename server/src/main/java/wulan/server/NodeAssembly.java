@@ -33,7 +33,6 @@ import wulan.rest.cat.CatRoutes;
 import wulan.rest.document.AnalyzeHandler;
 import wulan.rest.document.DocumentRoutes;
 import wulan.rest.http.LeaseGate;
-import wulan.rest.http.RequestPacer;
 import wulan.rest.http.RestRouter;
 import wulan.rest.job.JobRoutes;
 import wulan.rest.search.SearchRoutes;
@@ -59,7 +58,6 @@ final class NodeAssembly implements Closeable {
   private final NodeMetrics metrics;
   private final ClusterService clusterService;
   private final NodeServices services;
-  private final RequestPacer requestPacer = new RequestPacer();
   private final @Nullable LuceneStoreProvider stores;
 
   /** Takes ownership of {@code stores}, the result of {@link #openStores}. */
@@ -115,7 +113,9 @@ final class NodeAssembly implements Closeable {
         .getClusterView()
         .addListener(
             (previous, current, _) -> {
-              requestPacer.setMaxInterval(ClusterSettings.MAX_WRITE_BATCH_DELAY.getValue(current));
+              runtime
+                  .getRequestPacer()
+                  .setMaxInterval(ClusterSettings.MAX_WRITE_BATCH_DELAY.getValue(current));
               if (!previous.persistentSettings().equals(current.persistentSettings())
                   || !previous.transientSettings().equals(current.transientSettings())) {
                 ClusterSettings.applyLimits(current);
@@ -171,10 +171,6 @@ final class NodeAssembly implements Closeable {
 
   NodeMetrics getMetrics() {
     return metrics;
-  }
-
-  RequestPacer getRequestPacer() {
-    return requestPacer;
   }
 
   RestRouter getRouter() {

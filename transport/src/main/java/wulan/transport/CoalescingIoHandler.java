@@ -18,6 +18,10 @@ import wulan.runtime.Nanos;
  * core, and is zero while it hardly waits. Only socket events are delayed: a pause ends at the
  * loop's next timer, and when {@link #wakeup} announces a task. See
  * journal/decisions/runtime-tuning.md.
+ *
+ * <p>While the node starts its requests in batches, the loop instead wakes only at <em>ticks</em>,
+ * for which timers and the tasks of other threads wait too. No other thread then has to wake it.
+ * See journal/decisions/request-batches.md.
  */
 final class CoalescingIoHandler implements IoHandler {
   /** Its second field is the nanoseconds that the reading thread has spent in a run queue. */
@@ -34,6 +38,7 @@ final class CoalescingIoHandler implements IoHandler {
   private static final int ITERATIONS_AFTER_EMPTY_PAUSE = 8;
 
   private final IoHandler delegate;
+  private final LongSupplier tickDelayNanos;
   private final long maxIntervalNanos;
   private final LongSupplier runQueueNanos;
 
@@ -45,20 +50,46 @@ final class CoalescingIoHandler implements IoHandler {
   private long lastSampleNanos = lastPollNanos;
   private long sampledWaitNanos;
   private int unpausedIterationCount;
+  private boolean ticking;
+  private long tickNanos;
 
-  CoalescingIoHandler(IoHandler delegate) {
-    this(delegate, MAX_INTERVAL_NANOS, CoalescingIoHandler::readRunQueueNanos);
+  CoalescingIoHandler(IoHandler delegate, LongSupplier tickDelayNanos) {
+    this(delegate, tickDelayNanos, MAX_INTERVAL_NANOS, CoalescingIoHandler::readRunQueueNanos);
   }
 
   /** {@code runQueueNanos} returns the total time that the calling thread has waited for a core. */
-  CoalescingIoHandler(IoHandler delegate, long maxIntervalNanos, LongSupplier runQueueNanos) {
+  CoalescingIoHandler(
+      IoHandler delegate,
+      LongSupplier tickDelayNanos,
+      long maxIntervalNanos,
+      LongSupplier runQueueNanos) {
     this.delegate = delegate;
+    this.tickDelayNanos = tickDelayNanos;
     this.maxIntervalNanos = maxIntervalNanos;
     this.runQueueNanos = runQueueNanos;
   }
 
   @Override
   public int run(IoHandlerContext context) {
+    if (ticking) {
+      // A task that another thread submits from here on unparks nothing, and runs at the tick.
+      if (context.canBlock()) {
+        LockSupport.parkNanos(this, tickNanos - System.nanoTime());
+      }
+      if (System.nanoTime() - tickNanos < 0) {
+        return 0;
+      }
+    }
+    long delayNanos = tickDelayNanos.getAsLong();
+    ticking = delayNanos > 0;
+    if (ticking) {
+      tickNanos = System.nanoTime() + delayNanos;
+      return delegate.run(NonBlockingContext.INSTANCE);
+    }
+    return pollWithoutTicks(context);
+  }
+
+  private int pollWithoutTicks(IoHandlerContext context) {
     if (!context.canBlock()) {
       return delegate.run(context);
     }

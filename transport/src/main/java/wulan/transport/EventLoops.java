@@ -2,6 +2,7 @@ package wulan.transport;
 
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
@@ -10,16 +11,32 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 
 /** Creates Netty event loops: epoll where available, NIO elsewhere. */
 public final class EventLoops {
-  /** When a loop polls its sockets. Timers and tasks are never delayed. */
-  public enum Polling {
+  /** When a loop polls its sockets. */
+  public static final class Polling {
     /** As soon as a socket is ready, which heartbeats and leases need. */
-    IMMEDIATE,
+    public static final Polling IMMEDIATE = new Polling(UnaryOperator.identity());
+
     /** Up to 3 ms later while the machine is short of CPU; see {@link CoalescingIoHandler}. */
-    COALESCED
+    public static final Polling COALESCED = createTicked(() -> 0);
+
+    private final UnaryOperator<IoHandler> decorator;
+
+    private Polling(UnaryOperator<IoHandler> decorator) {
+      this.decorator = decorator;
+    }
+
+    /**
+     * Like {@link #COALESCED} while {@code tickDelayNanos} returns 0. Otherwise it returns the time
+     * until the next tick, for which sockets, timers and the tasks of other threads all wait.
+     */
+    public static Polling createTicked(LongSupplier tickDelayNanos) {
+      return new Polling(handler -> new CoalescingIoHandler(handler, tickDelayNanos));
+    }
   }
 
   private EventLoops() {}
@@ -35,9 +52,7 @@ public final class EventLoops {
     return new MultiThreadIoEventLoopGroup(
         threadCount,
         wrappedThreads,
-        polling == Polling.IMMEDIATE
-            ? factory
-            : executor -> new CoalescingIoHandler(factory.newHandler(executor))) {
+        executor -> polling.decorator.apply(factory.newHandler(executor))) {
       @Override
       protected IoEventLoop newChild(
           Executor executor, IoHandlerFactory handlerFactory, Object... arguments) {

@@ -25,6 +25,7 @@ class CoalescingIoHandlerTest {
               executor ->
                   new CoalescingIoHandler(
                       NioIoHandler.newFactory().newHandler(executor),
+                      () -> 0,
                       Duration.ofDays(1).toNanos(),
                       this::sampleRunQueueNanos))
           .next();

@@ -159,7 +159,8 @@ public final class WriteAheadLog {
   }
 
   /**
-   * Adds a record, and returns its position, which only grows. Consumes {@code record}, and does not retain it.
+   * Adds a record, and returns its position, which only grows. Consumes {@code record}, and does
+   * not retain it.
    */
   public long appendRecord(ByteBuffer record) {
     if (openGroup == null) {

@@ -182,9 +182,7 @@ public final class ShardLog {
     index.flushedSeqNo = Math.max(index.flushedSeqNo, seqNo);
   }
 
-  /**
-   * Appends the next entries, and runs {@code onDurable} after their fsync.
-   */
+  /** Appends the next entries, and runs {@code onDurable} after their fsync. */
   public void appendEntries(List<LogEntry> entries, Runnable onDurable) {
     long firstSeqNo = entries.getFirst().operation().seqNo();
     Invariants.checkInvariant(
@@ -196,9 +194,7 @@ public final class ShardLog {
         index.damaged);
     for (int start = 0; start < entries.size(); ) {
       List<LogEntry> batch = takeBatch(entries.subList(start, entries.size()), BATCH_BYTES);
-      long position =
-          nodeLog.appendRecord(
-              new WalRecord.Entries(shardId, getCommitPoint(), batch));
+      long position = nodeLog.appendRecord(new WalRecord.Entries(shardId, getCommitPoint(), batch));
       index.addEntries(batch, position, nodeLog.getNanos());
       start += batch.size();
     }

@@ -110,9 +110,7 @@ final class Replica {
     }
     if (append.firstSeqNo() <= nextSeqNo && append.firstSeqNo() + entries.size() > nextSeqNo) {
       int knownCount = (int) (nextSeqNo - append.firstSeqNo());
-      log.appendEntries(
-          entries.subList(knownCount, entries.size()),
-          this::handleDurable);
+      log.appendEntries(entries.subList(knownCount, entries.size()), this::handleDurable);
     } else if (append.sendTime() != 0) {
       scheduleAck();
     }

@@ -15,8 +15,7 @@ import wulan.runtime.Cancellable;
 
 /**
  * Queues the writes of one primary, and decides when the next batch starts and from which queue.
- * Small writes start at once, and imports with a part of its {@link
- * ImportWindow}. Data loop only.
+ * Small writes start at once, and imports with a part of its {@link ImportWindow}. Data loop only.
  *
  * <p>Invariant: at most one batch runs, from {@link BatchRunner#startBatch} until {@link
  * #completeBatch}. None starts while the scheduler is paused, a swap holds the index's writes, or

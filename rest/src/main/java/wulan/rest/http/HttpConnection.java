@@ -62,7 +62,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** The request that is being executed or answered. */
   private @Nullable HttpExchange activeExchange;
 
-  HttpConnection(HttpServer server, BodyBudget budget, ConnectionTimer timer, ConnectionPacer pacer) {
+  HttpConnection(
+      HttpServer server, BodyBudget budget, ConnectionTimer timer, ConnectionPacer pacer) {
     this.server = server;
     this.budget = budget;
     this.timer = timer;

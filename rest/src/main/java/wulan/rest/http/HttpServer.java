@@ -82,7 +82,13 @@ public record HttpServer(
                                 .setMaxHeaderSize(MAX_HEADER_BYTES)
                                 .setMaxChunkSize(64 * 1024),
                             MAX_PIPELINED_REQUEST_COUNT),
-                        new HttpConnection(HttpServer.this, budget, new ConnectionTimer(channel), new ConnectionPacer(pacer, batches.computeIfAbsent(channel.eventLoop(), RequestBatch::new))));
+                        new HttpConnection(
+                            HttpServer.this,
+                            budget,
+                            new ConnectionTimer(channel),
+                            new ConnectionPacer(
+                                pacer,
+                                batches.computeIfAbsent(channel.eventLoop(), RequestBatch::new))));
               }
             })
         .bind();

@@ -27,7 +27,9 @@ public final class RequestPacer {
   private static final double MIN_RELATIVE_DIFFERENCE = 0.15;
   private static final double MIN_STANDARD_DEVIATIONS = 3;
 
-  /** At a low rate, a paced probe with less of the expected requests fails even within the noise. */
+  /**
+   * At a low rate, a paced probe with less of the expected requests fails even within the noise.
+   */
   private static final double MIN_PASSING_SHARE = 0.6;
 
   /** Below this many requests in a cycle, too few would share a batch. */
@@ -39,6 +41,9 @@ public final class RequestPacer {
   private static final int MAX_HALVING_COUNT = 2;
 
   private static final long MAX_INTERVAL_NANOS = Nanos.ofMillis(100);
+
+  /** While requests are paced, an event loop wakes about this often, which each hop waits for. */
+  private static final long MAX_TICK_NANOS = Nanos.ofMillis(3);
 
   private final LongSupplier wallClock;
   private volatile long maxIntervalNanos;
@@ -87,19 +92,44 @@ public final class RequestPacer {
     if (wallNanos / CYCLE_NANOS != cycle) {
       startCycle(wallNanos / CYCLE_NANOS);
     }
-    boolean inProbe = wallNanos % CYCLE_NANOS < PROBE_NANOS;
-    if (inProbe) {
+    if (wallNanos % CYCLE_NANOS < PROBE_NANOS) {
       probeRequestCount++;
     } else {
       otherRequestCount++;
     }
     concurrent |= inFlightCount++ > 0;
-    long intervalNanos = inProbe ? probeIntervalNanos : mainIntervalNanos;
+    long intervalNanos = getIntervalNanos(wallNanos);
     return intervalNanos == 0 ? 0 : intervalNanos - wallNanos % intervalNanos;
   }
 
   public synchronized void recordCompletion() {
     inFlightCount--;
+  }
+
+  /**
+   * Returns the time until the next <em>tick</em>, at which an event loop handles all its events,
+   * or 0 if requests are not paced. The ticks divide the interval evenly.
+   *
+   * @param phase the offset of the loop's ticks from the start of a batch, as a fraction of a tick
+   */
+  public synchronized long computeTickDelayNanos(double phase) {
+    long wallNanos = wallClock.getAsLong();
+    long intervalNanos = getIntervalNanos(wallNanos);
+    if (intervalNanos == 0) {
+      return 0;
+    }
+    long tickNanos = intervalNanos / Math.ceilDiv(intervalNanos, MAX_TICK_NANOS);
+    return tickNanos
+        - Math.floorMod(wallNanos % intervalNanos - (long) (phase * tickNanos), tickNanos);
+  }
+
+  /** Only a request starts a cycle, so the main interval lasts a little into the next one. */
+  private long getIntervalNanos(long wallNanos) {
+    long offsetNanos = wallNanos - cycle * CYCLE_NANOS;
+    if (offsetNanos < 0 || offsetNanos >= CYCLE_NANOS + PROBE_NANOS) {
+      return 0;
+    }
+    return offsetNanos < PROBE_NANOS ? probeIntervalNanos : mainIntervalNanos;
   }
 
   private void startCycle(long newCycle) {
@@ -148,6 +178,7 @@ public final class RequestPacer {
             MIN_STANDARD_DEVIATIONS * Math.sqrt(expectedCount));
     return wasPacing
         ? probeRequestCount > expectedCount + noiseCount
-        : probeRequestCount < Math.max(expectedCount - noiseCount, MIN_PASSING_SHARE * expectedCount);
+        : probeRequestCount
+            < Math.max(expectedCount - noiseCount, MIN_PASSING_SHARE * expectedCount);
   }
 }

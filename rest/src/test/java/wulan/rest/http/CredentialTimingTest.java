@@ -480,7 +480,11 @@ class CredentialTimingTest {
         .pipeline()
         .addLast(
             new HttpServerCodec(new HttpDecoderConfig(), 8192),
-            new HttpConnection(server, budget, new ConnectionTimer(channel), new ConnectionPacer(server.pacer(), new RequestBatch(channel.eventLoop()))));
+            new HttpConnection(
+                server,
+                budget,
+                new ConnectionTimer(channel),
+                new ConnectionPacer(server.pacer(), new RequestBatch(channel.eventLoop()))));
     channels.add(channel);
     sendText(channel, text);
     return channel;

@@ -158,7 +158,8 @@ class PacedConnectionTest {
   private void sendAfterLongGap(String target) {
     sendRequest("/listings/_search");
     assertThat(completeAction()).startsWith("HTTP/1.1 200");
-    for (long endNanos = System.nanoTime() + Nanos.ofMillis(3); endNanos - System.nanoTime() > 0; ) {
+    for (long endNanos = System.nanoTime() + Nanos.ofMillis(3);
+        endNanos - System.nanoTime() > 0; ) {
       LockSupport.parkNanos(Nanos.ofMillis(1));
     }
     sendRequest(target);

@@ -42,6 +42,21 @@ class RequestPacerTest {
   }
 
   @Test
+  void ticksDivideTheIntervalUntilTheRequestsStop() {
+    RequestPacer pacer = pacers.getFirst();
+    assertThat(pacer.computeTickDelayNanos(0)).isZero();
+    sendIndependentRequests(300, 6);
+    long tickNanos = INTERVAL_NANOS / 7;
+    runUntil(Math.ceilDiv(nowNanos, INTERVAL_NANOS) * INTERVAL_NANOS);
+
+    assertThat(pacer.computeTickDelayNanos(0)).isEqualTo(tickNanos);
+    assertThat(pacer.computeTickDelayNanos(0.5)).isEqualTo(tickNanos / 2);
+
+    runUntil(nowNanos + Nanos.ofMillis(1200));
+    assertThat(pacer.computeTickDelayNanos(0)).isZero();
+  }
+
+  @Test
   void delaysNoRequestAtALowRate() {
     sendIndependentRequests(40, 60);
 

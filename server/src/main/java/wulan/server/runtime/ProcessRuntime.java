@@ -21,6 +21,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.engine.store.file.SectionReaderPool;
+import wulan.rest.http.RequestPacer;
 import wulan.runtime.Callback;
 import wulan.runtime.Ids;
 import wulan.runtime.NodeIdentity;
@@ -56,7 +57,13 @@ public final class ProcessRuntime implements NodeRuntime {
 
   private static final int IDLE_THREAD_SECONDS = 60;
 
+  /** The client loop ticks just after the timer of a batch, and the data loop between two such. */
+  private static final double CLIENT_TICK_PHASE = 0.05;
+
+  private static final double DATA_TICK_PHASE = 0.55;
+
   private final DataDirectory dataDirectory;
+  private final RequestPacer requestPacer = new RequestPacer();
   private final NodeIdentity identity;
   private final MemoryBudgets memory = new MemoryBudgets();
   private final Runnable haltAction;
@@ -86,13 +93,14 @@ public final class ProcessRuntime implements NodeRuntime {
         new NodeIdentity(
             dataDirectory.format().getBootRecord().nodeId(), Ids.generateId(random), address);
     LoopScheduler control = createScheduler("control", Polling.IMMEDIATE, random);
-    LoopScheduler data = createScheduler("data", Polling.COALESCED, random);
+    LoopScheduler data = createScheduler("data", createPolling(DATA_TICK_PHASE), random);
     schedulers.put(Lane.Kind.CONTROL, control);
     schedulers.put(
         Lane.Kind.STATE,
         masterEligible ? createScheduler("state", Polling.IMMEDIATE, random) : control);
     schedulers.put(Lane.Kind.DATA, data);
-    schedulers.put(Lane.Kind.SEARCH, createScheduler("client", Polling.COALESCED, random));
+    schedulers.put(
+        Lane.Kind.SEARCH, createScheduler("client", createPolling(CLIENT_TICK_PHASE), random));
     schedulers.put(Lane.Kind.RECOVERY, createScheduler("recovery", Polling.COALESCED, random));
     getScheduler(Lane.Kind.RECOVERY)
         .executeTask(
@@ -153,6 +161,10 @@ public final class ProcessRuntime implements NodeRuntime {
 
   public long getLoopStallCount() {
     return watchdog.getStallCount();
+  }
+
+  public RequestPacer getRequestPacer() {
+    return requestPacer;
   }
 
   public Transport getTransport() {
@@ -260,6 +272,10 @@ public final class ProcessRuntime implements NodeRuntime {
     } finally {
       dataDirectory.close();
     }
+  }
+
+  private Polling createPolling(double tickPhase) {
+    return Polling.createTicked(() -> requestPacer.computeTickDelayNanos(tickPhase));
   }
 
   private LoopScheduler createScheduler(String name, Polling polling, SecureRandom random) {
