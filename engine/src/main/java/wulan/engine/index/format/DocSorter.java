@@ -78,9 +78,21 @@ final class DocSorter {
 
   static DocOrder sortDocs(List<IndexMerger.Input> inputs, OrderGoal goal, IORunnable abortCheck)
       throws IOException {
-    DocSorter sorter = new DocSorter(inputs, abortCheck);
     Map<String, Float> shares =
         goal.filterShares().isEmpty() ? findInheritedShares(inputs) : goal.filterShares();
+    return selectKeys(inputs, goal, shares, abortCheck).createOrder(shares);
+  }
+
+  /** Returns the fields that {@link #sortDocs} sorts by. {@code goal} has shares. */
+  static List<String> selectSortFields(
+      List<IndexMerger.Input> inputs, OrderGoal goal, IORunnable abortCheck) throws IOException {
+    return selectKeys(inputs, goal, goal.filterShares(), abortCheck).sortFields;
+  }
+
+  private static DocSorter selectKeys(
+      List<IndexMerger.Input> inputs, OrderGoal goal, Map<String, Float> shares, IORunnable abortCheck)
+      throws IOException {
+    DocSorter sorter = new DocSorter(inputs, abortCheck);
     if (goal.indexSort() != null) {
       for (SortField key : goal.indexSort().getSort()) {
         sorter.addKey(key.getField(), sorter.refineRanks(Ranks.rankKeys(sorter.readKeys(key))));
@@ -97,7 +109,7 @@ final class DocSorter {
         sorter.addPointKey(field);
       }
     }
-    return sorter.createOrder(shares);
+    return sorter;
   }
 
   private static Map<String, Float> findInheritedShares(List<IndexMerger.Input> inputs) {

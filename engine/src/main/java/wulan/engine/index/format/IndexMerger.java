@@ -92,6 +92,13 @@ public final class IndexMerger {
         abortCheck, () -> new IndexMerger(inputs, goal, output, abortCheck).writeFields());
   }
 
+  /** Returns the fields that would order {@code input}, for a tenth of the cost of writing it. */
+  public static List<String> selectSortFields(Input input, OrderGoal goal, IORunnable abortCheck)
+      throws IOException {
+    return Cancellation.runPaced(
+        abortCheck, () -> DocSorter.selectSortFields(List.of(input), goal, abortCheck));
+  }
+
   /** Returns about how much heap {@code index} adds to a merge. */
   public static long estimateHeapBytes(SegmentIndex index) throws IOException {
     long maxTermCount = 0;

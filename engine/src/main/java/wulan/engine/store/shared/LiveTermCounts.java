@@ -182,6 +182,8 @@ final class LiveTermCounts {
 
     private int pairCount;
 
+ private final Cancellation cancellation = Cancellation.getCurrent();
+
     ChunkBuilder(SharedSegment.Content content, List<Postings> terms) {
       this.content = content;
       this.terms = terms;
@@ -194,6 +196,7 @@ final class LiveTermCounts {
       pairCount = 0;
       for (int termIndex = 0; termIndex < terms.size(); termIndex++) {
         readPairs(termIndex, firstDoc, firstDoc + docCount);
+ cancellation.countSteps(READ_DOC_COUNT);
       }
       // Each element first counts a document's terms, and then falls from their end to their start.
       int[] starts = new int[docCount + 1];
@@ -205,7 +208,8 @@ final class LiveTermCounts {
       for (int offset = 0; offset < docCount; offset++) {
         starts[offset + 1] += starts[offset];
       }
-      char[] termIndexes = new char[pairCount];
+      cancellation.checkNow();
+ char[] termIndexes = new char[pairCount];
       for (int i = pairCount - 1; i >= 0; i--) {
         termIndexes[--starts[pairs[i] & (CHUNK_DOC_COUNT - 1)]] = (char) (pairs[i] >>> CHUNK_SHIFT);
       }

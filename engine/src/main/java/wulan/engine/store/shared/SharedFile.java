@@ -1,5 +1,6 @@
 package wulan.engine.store.shared;
 
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
@@ -53,6 +54,9 @@ final class SharedFile extends SharedSegment {
     }
   }
 
+  /** Whether a rewrite for the filter {@code shares} would select other sort fields. */
+  record OrderCheck(Map<String, Float> shares, boolean needsRewrite) {}
+
   private final Section section;
   private final StoredIndex index;
   private final Column keys;
@@ -64,6 +68,9 @@ final class SharedFile extends SharedSegment {
   private final long[] keyRanges = new long[2 * SharedFields.SLOT_COUNT];
 
   private volatile boolean trackingTerms;
+
+  /** Null until the shares of the searches differ from those that the file was ordered for. */
+  volatile @Nullable OrderCheck orderCheck;
 
   /**
    * Opens a complete file. The caller holds its first reference.

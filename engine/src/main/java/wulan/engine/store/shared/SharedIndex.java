@@ -525,6 +525,7 @@ public final class SharedIndex {
     if (!node.isRestoring() && writer.trackRestoredTerms()) {
       return true;
     }
+    writer.checkOrders(filterStatistics);
     if (!writer.state().preloadFiles()) {
       shardsByFeed.values().forEach(shard -> shard.store.evictUnsearchedIndex());
     }

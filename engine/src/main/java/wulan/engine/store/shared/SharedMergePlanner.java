@@ -14,7 +14,7 @@ import wulan.engine.index.format.IndexMerger;
  */
 record SharedMergePlanner(SharedLimits limits) {
   /** A segment is merged with all smaller ones unless it is this many times their size. */
-  private static final int SIZE_RATIO = 3;
+  private static final double SIZE_RATIO = 1.5;
 
   private static final double MAX_DELETED_FRACTION = 0.25;
 
@@ -52,13 +52,14 @@ record SharedMergePlanner(SharedLimits limits) {
   List<SharedView> selectLargeMerge(List<SharedView> views, FilterStatistics statistics)
       throws IOException {
     List<SharedView> inputs = selectMerge(views, Integer.MAX_VALUE);
+    SharedFile.OrderCheck outdated = new SharedFile.OrderCheck(statistics.getShares(), true);
     return !inputs.isEmpty()
         ? inputs
         : views.stream()
             .filter(
                 view ->
                     view.getSegment() instanceof SharedFile file
-                        && statistics.isOrderOutdated(file.getIndex()))
+                        && outdated.equals(file.orderCheck))
             .limit(1)
             .toList();
   }

@@ -1,5 +1,6 @@
 package wulan.engine.store.shared;
 
+import wulan.engine.index.format.FilterStatistics;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -28,7 +29,7 @@ record SharedWriter(
   private static final int MAX_SEGMENT_COUNT = 24;
 
   /** With more, or while an import waits, routine merges get the whole background budget. */
-  private static final int MAX_ROUTINE_SEGMENT_COUNT = 10;
+  private static final int MAX_ROUTINE_SEGMENT_COUNT = 12;
 
   /** Runs the merge that {@code selector} picks; returns false if it picks none. */
   boolean mergeSegments(
@@ -81,6 +82,26 @@ record SharedWriter(
         }
       }
       return false;
+    }
+  }
+
+  /** Sets the {@link SharedFile#orderCheck} of the files that were ordered for other searches. */
+  void checkOrders(FilterStatistics statistics) throws IOException {
+    try (SharedSnapshot snapshot = state.acquireSnapshot()) {
+      for (SharedView view : snapshot == null ? List.<SharedView>of() : snapshot.getViews()) {
+        if (view.getSegment() instanceof SharedFile file
+            && statistics.isOrderOutdated(file.getIndex())
+            && !(file.orderCheck instanceof SharedFile.OrderCheck check
+                && check.shares().equals(statistics.getShares()))) {
+          OrderGoal goal = orderSupplier.get();
+          Pacer pacer = createPacer(WorkClass.ROUTINE_MERGE, () -> {});
+          List<String> fields =
+              IndexMerger.selectSortFields(view.toMergeInput(), goal, pacer::paceWork);
+          file.orderCheck =
+              new SharedFile.OrderCheck(
+                  goal.filterShares(), !fields.equals(file.getIndex().getSortFields()));
+        }
+      }
     }
   }
 
