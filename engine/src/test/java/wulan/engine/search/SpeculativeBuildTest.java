@@ -1,5 +1,8 @@
 package wulan.engine.search;
 
+import wulan.runtime.IndexUuid;
+import java.util.function.IntFunction;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wulan.engine.store.TestIndices.waitUntil;
 
@@ -21,13 +24,15 @@ import wulan.engineapi.search.NodeSearcher.Shard;
 /** The shared index that a node builds when a load ends, before any search. */
 class SpeculativeBuildTest {
   private static final int SHARD_COUNT = 4;
-  private static final int DOCS_PER_SHARD = 2100;
+  private static final long TICK_MILLIS = 20;
+ private static final int DOCS_PER_SHARD = 2100;
   private static final String SEARCH =
       "{\"size\":50,\"query\":{\"bool\":{\"must\":{\"match\":{\"title\":\"w1 w2\"}},"
           + "\"filter\":{\"term\":{\"kind\":\"k1\"}}}}}";
 
   private final RandomSearches documents = new RandomSearches(new SplittableRandom(1));
-  private LuceneStoreProvider provider;
+  private IntFunction<String> sourceGenerator = _ -> documents.generateDocument();
+ private LuceneStoreProvider provider;
   private SearchedGroup group;
 
   @TempDir Path directory;
@@ -42,13 +47,15 @@ class SpeculativeBuildTest {
             256 << 20,
             500,
             Long.MAX_VALUE,
-            writeBytesPerSearch,
-            20,
+            writeBytesPerSearch, TICK_MILLIS,
             1_000_000,
             dormantTickCount);
     provider = TestIndices.createProvider(directory, schemas, limits, StoreDirectory::new);
     group = new SearchedGroup(provider, schemas, SHARD_COUNT);
+    // Otherwise, a pause of this thread could count as the end of the load.
+    provider.getSharedIndexes().setEnabled(false);
     writeDocuments(DOCS_PER_SHARD);
+    provider.getSharedIndexes().setEnabled(true);
   }
 
   @AfterEach
@@ -59,7 +66,7 @@ class SpeculativeBuildTest {
   private void writeDocuments(int docsPerShard) throws IOException {
     for (int id = 0; id < docsPerShard; id++) {
       for (int shard = 0; shard < SHARD_COUNT; shard++) {
-        group.applyEdit(shard, "id" + id, documents.generateDocument());
+        group.applyEdit(shard, "id" + id, sourceGenerator.apply(id));
       }
     }
     group.refreshShards();
@@ -101,6 +108,38 @@ class SpeculativeBuildTest {
 
     waitUntil(() -> computeStats().dropCount() > dropCount);
     assertFirstSearchIsServed();
+  }
+
+  @Test
+  void keepsAGuessedOrderThatTheSearchesSelectToo() throws IOException, InterruptedException {
+    List<String> guessedFiles = loadAndRecordFilters(Set.of("kind", "seller"));
+
+    Thread.sleep(50 * TICK_MILLIS);
+
+    assertThat(listSharedFiles()).isEqualTo(guessedFiles);
+  }
+
+  @Test
+  void replacesAGuessedOrderThatTheSearchesDoNotSelect() throws IOException {
+    List<String> guessedFiles = loadAndRecordFilters(Set.of("seller"));
+
+    waitUntil(() -> !listSharedFiles().containsAll(guessedFiles));
+  }
+
+  /** Returns the shared files from before the searches. */
+  private List<String> loadAndRecordFilters(Set<String> fields) throws IOException {
+    sourceGenerator = id -> "{\"kind\":\"k%d\",\"seller\":\"s%d\"}".formatted(id % 5, id % 3);
+    loadGroup(64 << 20, Long.MAX_VALUE, 1_000_000);
+    waitUntil(() -> computeStats().shardCount() == SHARD_COUNT );
+    List<String> files = listSharedFiles();
+    for (int search = 0; search < 64; search++) {
+      provider.findSharedIndex(new IndexUuid(1)).getFilterStatistics().recordSearch(fields);
+    }
+    return files;
+  }
+
+  private List<String> listSharedFiles() throws IOException {
+    return List.copyOf(new StoreDirectory(directory.resolve("shared")).listFiles());
   }
 
   @Test

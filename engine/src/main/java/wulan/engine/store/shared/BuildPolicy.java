@@ -16,6 +16,12 @@ final class BuildPolicy {
   /** A burst of writes drops no index that has cost less than this, however small it is. */
   private static final long MIN_DROP_UNITS = 20_000;
 
+  /**
+   * Writes count at this fraction toward the first build. The node may be refusing most searches
+   * for lack of the index, and the remaining ones cost several times their usual time.
+   */
+  private static final int FIRST_BUILD_WRITE_DIVISOR = 8;
+
   private final SharedLimits limits;
   private final LongAdder searchCount = new LongAdder();
   private final LongAdder savedUnits = new LongAdder();
@@ -28,6 +34,8 @@ final class BuildPolicy {
 
   /** The loss since it was last 0. */
   private long debt;
+
+  private int writeDivisor = FIRST_BUILD_WRITE_DIVISOR;
 
   BuildPolicy(SharedLimits limits) {
     this.limits = limits;
@@ -44,12 +52,12 @@ final class BuildPolicy {
   }
 
   void endPeriod() {
-    long gain =
-        savedUnits.sumThenReset() - writtenBytes.sumThenReset() / limits.writeBytesPerSearch();
+    long searchUnits = savedUnits.sumThenReset();
+ long writeUnits = writtenBytes.sumThenReset() / limits.writeBytesPerSearch();
     long newSearchCount = searchCount.sumThenReset();
-    credit = Math.max(0, CREDIT_RETENTION * credit + gain);
+    credit = Math.max(0, CREDIT_RETENTION * credit + searchUnits - (double) writeUnits / writeDivisor);
     creditedSearchCount = credit == 0 ? 0 : CREDIT_RETENTION * creditedSearchCount + newSearchCount;
-    debt = Math.max(0, debt - gain);
+    debt = Math.max(0, debt + writeUnits - searchUnits);
   }
 
   /** Forgets the past, after a build has started or has been dropped. */
@@ -57,6 +65,11 @@ final class BuildPolicy {
     credit = 0;
     creditedSearchCount = 0;
     debt = 0;
+  }
+
+  /** Records that an index that searches have used was dropped. */
+  void recordDrop() {
+    writeDivisor = 1;
   }
 
   boolean shouldBuild(long docCount) {
