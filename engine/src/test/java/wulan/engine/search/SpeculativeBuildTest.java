@@ -1,15 +1,14 @@
 package wulan.engine.search;
 
-import wulan.runtime.IndexUuid;
-import java.util.function.IntFunction;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wulan.engine.store.TestIndices.waitUntil;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,19 +19,20 @@ import wulan.engine.store.file.StoreDirectory;
 import wulan.engine.store.shared.SharedIndexes;
 import wulan.engine.store.shared.SharedLimits;
 import wulan.engineapi.search.NodeSearcher.Shard;
+import wulan.runtime.IndexUuid;
 
 /** The shared index that a node builds when a load ends, before any search. */
 class SpeculativeBuildTest {
   private static final int SHARD_COUNT = 4;
   private static final long TICK_MILLIS = 20;
- private static final int DOCS_PER_SHARD = 2100;
+  private static final int DOCS_PER_SHARD = 2100;
   private static final String SEARCH =
       "{\"size\":50,\"query\":{\"bool\":{\"must\":{\"match\":{\"title\":\"w1 w2\"}},"
           + "\"filter\":{\"term\":{\"kind\":\"k1\"}}}}}";
 
   private final RandomSearches documents = new RandomSearches(new SplittableRandom(1));
   private IntFunction<String> sourceGenerator = _ -> documents.generateDocument();
- private LuceneStoreProvider provider;
+  private LuceneStoreProvider provider;
   private SearchedGroup group;
 
   @TempDir Path directory;
@@ -47,7 +47,8 @@ class SpeculativeBuildTest {
             256 << 20,
             500,
             Long.MAX_VALUE,
-            writeBytesPerSearch, TICK_MILLIS,
+            writeBytesPerSearch,
+            TICK_MILLIS,
             1_000_000,
             dormantTickCount);
     provider = TestIndices.createProvider(directory, schemas, limits, StoreDirectory::new);
@@ -130,7 +131,7 @@ class SpeculativeBuildTest {
   private List<String> loadAndRecordFilters(Set<String> fields) throws IOException {
     sourceGenerator = id -> "{\"kind\":\"k%d\",\"seller\":\"s%d\"}".formatted(id % 5, id % 3);
     loadGroup(64 << 20, Long.MAX_VALUE, 1_000_000);
-    waitUntil(() -> computeStats().shardCount() == SHARD_COUNT );
+    waitUntil(() -> computeStats().shardCount() == SHARD_COUNT);
     List<String> files = listSharedFiles();
     for (int search = 0; search < 64; search++) {
       provider.findSharedIndex(new IndexUuid(1)).getFilterStatistics().recordSearch(fields);

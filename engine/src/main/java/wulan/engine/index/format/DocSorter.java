@@ -90,7 +90,10 @@ final class DocSorter {
   }
 
   private static DocSorter selectKeys(
-      List<IndexMerger.Input> inputs, OrderGoal goal, Map<String, Float> shares, IORunnable abortCheck)
+      List<IndexMerger.Input> inputs,
+      OrderGoal goal,
+      Map<String, Float> shares,
+      IORunnable abortCheck)
       throws IOException {
     DocSorter sorter = new DocSorter(inputs, abortCheck);
     if (goal.indexSort() != null) {

@@ -53,9 +53,10 @@ final class BuildPolicy {
 
   void endPeriod() {
     long searchUnits = savedUnits.sumThenReset();
- long writeUnits = writtenBytes.sumThenReset() / limits.writeBytesPerSearch();
+    long writeUnits = writtenBytes.sumThenReset() / limits.writeBytesPerSearch();
     long newSearchCount = searchCount.sumThenReset();
-    credit = Math.max(0, CREDIT_RETENTION * credit + searchUnits - (double) writeUnits / writeDivisor);
+    credit =
+        Math.max(0, CREDIT_RETENTION * credit + searchUnits - (double) writeUnits / writeDivisor);
     creditedSearchCount = credit == 0 ? 0 : CREDIT_RETENTION * creditedSearchCount + newSearchCount;
     debt = Math.max(0, debt + writeUnits - searchUnits);
   }

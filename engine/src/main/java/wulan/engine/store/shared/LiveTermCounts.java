@@ -182,7 +182,7 @@ final class LiveTermCounts {
 
     private int pairCount;
 
- private final Cancellation cancellation = Cancellation.getCurrent();
+    private final Cancellation cancellation = Cancellation.getCurrent();
 
     ChunkBuilder(SharedSegment.Content content, List<Postings> terms) {
       this.content = content;
@@ -196,7 +196,7 @@ final class LiveTermCounts {
       pairCount = 0;
       for (int termIndex = 0; termIndex < terms.size(); termIndex++) {
         readPairs(termIndex, firstDoc, firstDoc + docCount);
- cancellation.countSteps(READ_DOC_COUNT);
+        cancellation.countSteps(READ_DOC_COUNT);
       }
       // Each element first counts a document's terms, and then falls from their end to their start.
       int[] starts = new int[docCount + 1];
@@ -209,7 +209,7 @@ final class LiveTermCounts {
         starts[offset + 1] += starts[offset];
       }
       cancellation.checkNow();
- char[] termIndexes = new char[pairCount];
+      char[] termIndexes = new char[pairCount];
       for (int i = pairCount - 1; i >= 0; i--) {
         termIndexes[--starts[pairs[i] & (CHUNK_DOC_COUNT - 1)]] = (char) (pairs[i] >>> CHUNK_SHIFT);
       }

@@ -1,6 +1,5 @@
 package wulan.engine.store.shared;
 
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.apache.lucene.store.IndexOutput;

@@ -409,7 +409,7 @@ public final class SharedIndex {
         shardsByFeed.values().forEach(shard -> shard.importDelay.resetDelay());
       } else {
         buildDelay.recordFailure(node.getTick());
- policy.recordDrop();
+        policy.recordDrop();
       }
     }
   }

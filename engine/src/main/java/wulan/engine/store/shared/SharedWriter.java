@@ -1,6 +1,5 @@
 package wulan.engine.store.shared;
 
-import wulan.engine.index.format.FilterStatistics;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,6 +11,7 @@ import org.apache.lucene.util.IORunnable;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.SegmentIndex;
 import wulan.engine.index.format.FilterGuess;
+import wulan.engine.index.format.FilterStatistics;
 import wulan.engine.index.format.IndexMerger;
 import wulan.engine.index.format.OrderGoal;
 import wulan.engine.store.file.Pacer;
