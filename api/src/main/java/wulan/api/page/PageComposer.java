@@ -57,15 +57,12 @@ final class PageComposer {
 
     /** Its {@code tiedHits} are not skipped here, because they are not eligible at any rank. */
     void skipToPosition(PageCursor.Position position) {
-      Hit last = position.lastHit();
-      if (last != null && position.tiedHits().isEmpty()) {
-        skipCandidates(hit -> comparator.compare(hit, last) <= 0);
-      } else if (last != null) {
-        skipCandidates(hit -> compareKeys(hit, last) < 0);
+      if (position.lastHit() != null) {
+        skipCandidates(hit -> isBeforePosition(hit, position, comparator, hasStableKeys));
       }
     }
 
-    /** Counts the leading hits that {@code isEarlier} accepts as those of earlier pages. */
+/** Counts the leading hits that {@code isEarlier} accepts as those of earlier pages. */
     void skipCandidates(Predicate<Hit> isEarlier) {
       for (; nextIndex < candidates.size(); nextIndex++) {
         if (!isEarlier.test(candidates.get(nextIndex).ranked())) {
@@ -164,6 +161,16 @@ final class PageComposer {
         composition.promotion() == null
             ? new CandidateQueue(List.of(), List.of(), false, true)
             : createQueue(searches.getLast(), rankings.getLast(), false);
+  }
+
+  /** Returns whether {@code hit} counts as one of the earlier pages because of its rank. */
+  static boolean isBeforePosition(
+      Hit hit, PageCursor.Position position, HitComparator comparator, boolean hasStableKeys) {
+    Hit last = position.lastHit();
+    return last != null
+        && (position.tiedHits().isEmpty()
+            ? comparator.compare(hit, last) <= 0
+            : hasStableKeys && comparator.compareKeys(hit, last) < 0);
   }
 
   /** Returns the hits from the cursor to the end of the page. The caller may modify the list. */

@@ -104,13 +104,34 @@ public final class Rankings {
     return composition.promotion() != null && getRankingIndex(taggedHit) == organicCount;
   }
 
-  /** Returns whether {@link #combineRankings} needs the hash of each hit's document. */
-  public boolean needsDocumentHashes() {
+  /**
+   * Returns the hits of {@code rankings}, the results of {@link #listSearches}, whose document
+   * hashes {@link #combineRankings} needs. If one ranking by stable keys fills the page, a hash
+   * matters only for the hits that the page can reach, also after a merge with other shards.
+   */
+  public List<Hit> selectHashedHits(List<Hits> rankings) {
     PageCursor cursor = composition.cursor();
-    return cursor != null && cursor.origin() != null;
+    if (cursor == null || cursor.origin() == null) {
+      return List.of();
+    } else if (searches.size() > 1
+        || composition.hybrid() != null
+        || body.rescore() != null
+        || body.collapse() != null) {
+      return rankings.stream().flatMap(ranking -> ranking.hits().stream()).toList();
+    }
+    List<Hit> hits = rankings.getFirst().hits();
+    HitComparator comparator = new HitComparator(body.hits().sort());
+    int start = 0;
+    while (start < hits.size()
+        && PageComposer.isBeforePosition(hits.get(start), cursor.organic(), comparator, true)) {
+      start++;
+    }
+    long shownCount = cursor.organic().tiedHits().size() + cursor.promoted().tiedHits().size();
+    return hits.subList(
+        start, (int) Math.min(hits.size(), start + shownCount + body.hits().getLimit()));
   }
 
-  /** Combines the results of {@link #listSearches}. {@code documentHashes} can be empty. */
+/** Combines the results of {@link #listSearches}. {@code documentHashes} can lack hits. */
   public List<Hit> combineRankings(List<Hits> rankings, Map<DocumentKey, Long> documentHashes) {
     List<List<Hit>> taggedRankings = new ArrayList<>(rankings.size());
     for (Hits ranking : rankings) {
@@ -177,7 +198,7 @@ public final class Rankings {
     return (int) (getTag(taggedHit) & ((1 << RANKING_INDEX_BITS) - 1));
   }
 
-  /** Returns 0 unless {@link #needsDocumentHashes} held on the hit's node. */
+  /** Returns 0 unless the hit's node had it among {@link #selectHashedHits}. */
   static long getDocumentHash(Hit taggedHit) {
     return getTag(taggedHit) >>> RANKING_INDEX_BITS;
   }

@@ -165,27 +165,24 @@ final class ComposedSearch implements PreparedSearch {
     List<Hits> rankedHits =
         results.stream().limit(rankings.listSearches().size()).map(PartialResult::hits).toList();
     Map<DocumentKey, Long> documentHashes =
-        rankings.needsDocumentHashes()
-            ? hashDocuments(rankedHits, shards, checkDeadline)
-            : Map.of();
-    return results.get(summaryIndex).withHits(rankings.combineRankings(rankedHits, documentHashes));
+        hashDocuments(rankings.selectHashedHits(rankedHits), shards, checkDeadline);
+
+return results.get(summaryIndex).withHits(rankings.combineRankings(rankedHits, documentHashes));
   }
 
   private Map<DocumentKey, Long> hashDocuments(
-      List<Hits> rankedHits, List<Shard> shards, Runnable checkDeadline) throws IOException {
-    List<Hit> hits =
-        rankedHits.stream()
-            .flatMap(ranking -> ranking.hits().stream())
-            .map(hit -> hit.withSortValues(List.of()))
-            .toList();
-    Map<Integer, ShardId> shardIds = new HashMap<>();
-    shards.forEach(shard -> shardIds.put(shard.ordinal(), shard.id()));
-    Map<DocumentKey, Long> hashes = new HashMap<>();
+      List<Hit> rankedHits, List<Shard> shards, Runnable checkDeadline) throws IOException {
+    if (rankedHits.isEmpty()) {
+      return Map.of();
+    }
+    List<Hit> hits = rankedHits.stream().map(hit -> hit.withSortValues(List.of())).toList();
+
+Map<DocumentKey, Long> hashes = new HashMap<>();
     for (Hit hit : searcher.fetchHits(idRequest, shards, hits, checkDeadline)) {
       hashes.put(
           new DocumentKey(hit),
           HitHashes.hashDocument(
-              requireNonNull(shardIds.get(hit.shardOrdinal())),
+              LuceneNodeSearcher.findShard(shards, hit).id(),
               requireNonNull(requireNonNull(hit.content()).id())));
     }
     return hashes;
