@@ -1,5 +1,6 @@
 package wulan.coordinator.search.scatter;
 
+import java.util.function.BiConsumer;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -136,7 +137,7 @@ public final class ScatterRound {
     if (cover == null) {
       dispatchShards(tracker.getShards());
     } else {
-      sendRequests(tracker.getShards(), cover, startNanos);
+      sendRequests(cover, this::sendFirstRequest);
     }
   }
 
@@ -174,7 +175,7 @@ public final class ScatterRound {
       if (plan.hint() != null || !sendableShards.getFirst().triedPeers.isEmpty()) {
         services.hedgePolicy().chargeFurtherRequests(cover.size() - 1);
       }
-      sendRequests(sendableShards, cover, nowNanos);
+      sendRequests(cover, (peer, indices) -> sendRequest(peer, selectShards(sendableShards, indices), nowNanos));
     }
     if (tracker.isFinished()) {
       completeRound();
@@ -185,18 +186,17 @@ public final class ScatterRound {
    * The local request comes last, so that the others are on the network while its readers are
    * acquired.
    */
-  private void sendRequests(
-      List<ShardProgress> shards, Map<SearchPeer, BitSet> cover, long nowNanos) {
+  private static void sendRequests(Map<SearchPeer, BitSet> cover, BiConsumer<SearchPeer, BitSet> sender) {
     SearchPeer localPeer = null;
     for (Map.Entry<SearchPeer, BitSet> entry : cover.entrySet()) {
       if (entry.getKey().isLocal()) {
         localPeer = entry.getKey();
       } else {
-        sendRequest(entry.getKey(), selectShards(shards, entry.getValue()), nowNanos);
+        sender.accept(entry.getKey(), entry.getValue());
       }
     }
     if (localPeer != null) {
-      sendRequest(localPeer, selectShards(shards, requireNonNull(cover.get(localPeer))), nowNanos);
+      sender.accept(localPeer, requireNonNull(cover.get(localPeer)));
     }
   }
 
@@ -275,16 +275,31 @@ public final class ScatterRound {
     return nowNanos < copyWaitEndNanos && services.masterKnown().getAsBoolean();
   }
 
+  /** The round has all shards of one index, so {@code numbers} are also their indices. */
+  private void sendFirstRequest(SearchPeer peer, BitSet numbers) {
+    Attempt attempt =
+        tracker.startFirstAttempt(
+            peer, numbers, plan.operationFactory().createOperation(numbers.cardinality()), startNanos);
+    IndexShards shards =
+        createIndexShards(
+            plan.shards().getFirst().index(), ((ShardSelection) attempt.targetShards).indices);
+    callPeer(attempt, List.of(shards), 0);
+  }
+
   private void sendRequest(SearchPeer peer, List<ShardProgress> shards, long nowNanos) {
     int passNumber = 0;
     for (ShardProgress shard : shards) {
       passNumber = Math.max(passNumber, shard.passNumber);
     }
-    long timeoutNanos = plan.deadlineNanos() - nowNanos;
     Attempt attempt =
         tracker.startAttempt(
             peer, shards, plan.operationFactory().createOperation(shards.size()), nowNanos);
-    List<IndexShards> indices = groupByIndex(shards);
+    callPeer(attempt, groupByIndex(shards), passNumber);
+  }
+
+  private void callPeer(Attempt attempt, List<IndexShards> indices, int passNumber) {
+    SearchPeer peer = attempt.peer;
+    long timeoutNanos = plan.deadlineNanos() - attempt.sendNanos;
     boolean usesContext =
         plan.targets().contextId() != 0 || attempt.operation instanceof OpenContext;
     ShardsRequest request =
@@ -320,11 +335,14 @@ public final class ScatterRound {
       for (int i = 0; i < numbers.length; i++) {
         numbers[i] = shards.get(start + i).shard.number();
       }
-      groups.add(
-          new IndexShards(index.metadata().uuid(), index.firstOrdinal(), index.filter(), numbers));
+      groups.add(createIndexShards(index, numbers));
       start = end;
     }
     return groups;
+  }
+
+  private static IndexShards createIndexShards(SearchTargets.Index index, int[] numbers) {
+    return new IndexShards(index.metadata().uuid(), index.firstOrdinal(), index.filter(), numbers);
   }
 
   private void handleResponse(Attempt attempt, ShardsResponse response) {
@@ -339,15 +357,14 @@ public final class ScatterRound {
       maxQueueNanos = Math.max(maxQueueNanos, response.queueNanos());
       task.getTrace()
           .recordResponse(
-              attempt.peer.getNode(), () -> describeShards(attempt.shards), latencyNanos, response);
+              attempt.peer.getNode(), () -> describeShards(attempt.targetShards), latencyNanos, response);
       completeAttempt(attempt, response.result(), response.failures(), response.stateVersion());
     }
   }
 
-  private static String describeShards(List<ShardProgress> shards) {
+  private static String describeShards(List<SearchTargets.Shard> shards) {
     Map<String, String> numbersByIndex =
         shards.stream()
-            .map(progress -> progress.shard)
             .collect(
                 Collectors.groupingBy(
                     shard -> shard.index().metadata().name(),
@@ -363,7 +380,7 @@ public final class ScatterRound {
     if (!completed) {
       task.getTrace().recordWait(attempt.peer.getNode(), scheduler.getNanos() - attempt.sendNanos);
       Map<Integer, Failure> failures = new HashMap<>();
-      attempt.shards.forEach(shard -> failures.put(shard.shard.getOrdinal(), failure));
+      attempt.targetShards.forEach(shard -> failures.put(shard.getOrdinal(), failure));
       completeAttempt(attempt, null, failures, 0);
     }
   }

@@ -1,5 +1,7 @@
 package wulan.coordinator.search.scatter;
 
+import java.util.BitSet;
+import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -30,28 +32,32 @@ import wulan.runtime.network.Rpc;
  *
  * <p>Invariant: a finished shard is in exactly one accepted result, or has one final failure. This
  * class performs no I/O: events are its arguments, and it returns the shards to send again.
+ *
+ * <p>In most rounds each shard is in one request, which succeeds. So the {@link ShardProgress} of
+ * the shards is created only when an event concerns one of them by itself.
  */
 final class ShardAttemptTracker {
   /** One request to one node. */
   static final class Attempt {
     final SearchPeer peer;
-    final List<ShardProgress> shards;
-    final ShardsOperation operation;
+    final List<SearchTargets.Shard> targetShards;
+final ShardsOperation operation;
     final long sendNanos;
 
     /** Null until the request is sent. */
     Rpc.@Nullable CallHandle call;
 
-    private boolean stalled;
+    /** Parallel to {@link #targetShards}; empty until {@link #getShards} is called. */
+private List<ShardProgress> shards = List.of();
+
+private boolean stalled;
     private long latencyNanos;
 
     /** Null unless the result is accepted. */
     private @Nullable NodePart part;
 
     private Attempt(
-        SearchPeer peer, List<ShardProgress> shards, ShardsOperation operation, long sendNanos) {
-      this.peer = peer;
-      this.shards = shards;
+        SearchPeer peer, List<SearchTargets.Shard> targetShards, ShardsOperation operation, long sendNanos) { this.peer = peer; this.targetShards = targetShards;
       this.operation = operation;
       this.sendNanos = sendNanos;
     }
@@ -74,7 +80,14 @@ final class ShardAttemptTracker {
       long stateVersion,
       boolean isPeerOnline) {}
 
-  private final List<ShardProgress> shards;
+  private final List<SearchTargets.Shard> targetShards;
+
+  /** Empty until {@link #getShards} is called. */
+  private List<ShardProgress> shards = List.of();
+
+  /** The indices of the shards of {@link #startFirstAttempt}. */
+  private final BitSet sentIndices = new BitSet();
+
   private final ResponseBudget budget;
   private final boolean readsContext;
   private final List<Attempt> inFlightAttempts = new ArrayList<>();
@@ -96,15 +109,30 @@ final class ShardAttemptTracker {
    */
   ShardAttemptTracker(
       List<SearchTargets.Shard> targetShards, ResponseBudget budget, boolean readsContext) {
-    this.shards = new ArrayList<>(targetShards.size());
-    targetShards.forEach(shard -> shards.add(new ShardProgress(shard)));
+    this.targetShards = targetShards;
     this.budget = budget;
     this.readsContext = readsContext;
-    this.unfinishedCount = shards.size();
+    this.unfinishedCount = targetShards.size();
   }
 
   List<ShardProgress> getShards() {
+    if (shards.isEmpty()) {
+      shards = targetShards.stream().map(ShardProgress::new).toList();
+      inFlightAttempts.forEach(attempt -> addShards(attempt, selectShards(attempt.targetShards)));
+      for (Attempt attempt : acceptedAttempts) {
+        addShards(attempt, selectShards(attempt.targetShards));
+        for (ShardProgress shard : attempt.shards) {
+          shard.inFlightCount--;
+          shard.acceptedAttempt = attempt;
+        }
+      }
+    }
     return shards;
+  }
+
+  /** {@code selection} is that of a {@link #startFirstAttempt}. */
+  private List<ShardProgress> selectShards(List<SearchTargets.Shard> selection) {
+    return Arrays.stream(((ShardSelection) selection).indices).mapToObj(shards::get).toList();
   }
 
   List<Attempt> listInFlightAttempts() {
@@ -120,12 +148,31 @@ final class ShardAttemptTracker {
     return minStateVersion;
   }
 
+  /** Records the first request for the shards at {@code indices} of the round's list. */
+  Attempt startFirstAttempt(
+      SearchPeer peer, BitSet indices, ShardsOperation operation, long nowNanos) {
+    Invariants.checkInvariant(!sentIndices.intersects(indices), "a shard has two first requests");
+    sentIndices.or(indices);
+    Attempt attempt =
+        new Attempt(peer, new ShardSelection(targetShards, indices), operation, nowNanos);
+    if (!shards.isEmpty()) {
+      addShards(attempt, selectShards(attempt.targetShards));
+    }
+    inFlightAttempts.add(attempt);
+    return attempt;
+  }
+
   /** Records a request for {@code attemptShards}, which are unfinished and new to {@code peer}. */
   Attempt startAttempt(
-      SearchPeer peer,
-      List<ShardProgress> attemptShards,
-      ShardsOperation operation,
-      long nowNanos) {
+      SearchPeer peer, List<ShardProgress> attemptShards, ShardsOperation operation, long nowNanos) {
+    Attempt attempt = new Attempt(peer, listTargets(attemptShards), operation, nowNanos);
+    addShards(attempt, attemptShards);
+    inFlightAttempts.add(attempt);
+    return attempt;
+  }
+
+  private static void addShards(Attempt attempt, List<ShardProgress> attemptShards) {
+    SearchPeer peer = attempt.peer;
     List<SearchPeer> onlyPeer = List.of(peer);
     for (ShardProgress shard : attemptShards) {
       Invariants.checkInvariant(
@@ -137,22 +184,36 @@ final class ShardAttemptTracker {
               : Stream.concat(shard.triedPeers.stream(), Stream.of(peer)).toList();
       shard.inFlightCount++;
     }
-    Attempt attempt = new Attempt(peer, attemptShards, operation, nowNanos);
-    inFlightAttempts.add(attempt);
-    return attempt;
+    attempt.shards = attemptShards;
   }
 
-  /**
+  private static List<SearchTargets.Shard> listTargets(List<ShardProgress> progress) {
+    List<SearchTargets.Shard> targets = new ArrayList<>(progress.size());
+    progress.forEach(shard -> targets.add(shard.shard));
+    return targets;
+  }
+
+/**
    * Returns the shards that need a further request, by ordinal. A repeated completion changes
    * nothing.
    */
   List<ShardProgress> completeAttempt(Attempt attempt, Completion completion, long nowNanos) {
-    if (!inFlightAttempts.remove(attempt)) {
+    if (!inFlightAttempts.contains(attempt)) {
       return List.of();
     }
     attempt.latencyNanos = nowNanos - attempt.sendNanos;
     maxStateVersion = Math.max(maxStateVersion, completion.stateVersion());
     Map<Integer, Failure> failures = completion.failuresByOrdinal();
+    Failure budgetFailure = null;
+    if (shards.isEmpty() && failures.isEmpty()) {
+      budgetFailure = acceptPart(attempt, attempt.targetShards, requireNonNull(completion.result()));
+      if (budgetFailure == null) {
+        inFlightAttempts.remove(attempt);
+        return List.of();
+      }
+    }
+    getShards();
+    inFlightAttempts.remove(attempt);
     List<ShardProgress> includedShards = new ArrayList<>(attempt.shards.size());
     boolean overlaps = false;
     for (ShardProgress shard : attempt.shards) {
@@ -174,7 +235,12 @@ final class ShardAttemptTracker {
     if (overlaps) {
       includedShards.forEach(shard -> forgetPeer(shard, attempt.peer));
     } else if (!includedShards.isEmpty()) {
-      acceptResult(attempt, includedShards, requireNonNull(completion.result()));
+      finishShards(
+          attempt,
+          includedShards,
+          budgetFailure != null
+              ? budgetFailure
+              : acceptPart(attempt, listTargets(includedShards), requireNonNull(completion.result())));
     }
     if (failures.isEmpty() && !overlaps && reopenedShards.isEmpty()) {
       return List.of();
@@ -195,13 +261,17 @@ final class ShardAttemptTracker {
   /** Marks an attempt in flight as stalled, which it stays until its completion. */
   void markStalled(Attempt attempt) {
     if (!attempt.stalled && inFlightAttempts.contains(attempt)) {
-      attempt.stalled = true;
+      getShards();
+attempt.stalled = true;
       attempt.shards.forEach(shard -> shard.stalledCount++);
     }
   }
 
   /** Returns the unfinished shards that have requests in flight, all of which are stalled. */
   List<ShardProgress> listStalledShards() {
+    if (inFlightAttempts.stream().noneMatch(Attempt::isStalled)) {
+      return List.of();
+    }
     return shards.stream()
         .filter(
             shard ->
@@ -276,11 +346,10 @@ final class ShardAttemptTracker {
       }
     }
     Invariants.checkInvariant(
-        includedCount + failures.size() == shards.size(),
+        includedCount + failures.size() == targetShards.size(),
         "the results include %s shards and %s have failed, but the round has %s",
         includedCount,
-        failures.size(),
-        shards.size());
+        failures.size(), targetShards.size());
     releaseResults();
     return new RoundOutcome(parts, failures);
   }
@@ -306,28 +375,35 @@ final class ShardAttemptTracker {
     }
   }
 
-  private void acceptResult(
-      Attempt attempt, List<ShardProgress> includedShards, ShardsResult result) {
-    List<SearchTargets.Shard> targetShards = new ArrayList<>(includedShards.size());
-    includedShards.forEach(shard -> targetShards.add(shard.shard));
-    NodePart part = new NodePart(attempt.peer, targetShards, attempt.operation, result);
+  /** Returns null, or the reason for which the budget has no room for {@code result}. */
+  private @Nullable Failure acceptPart(
+      Attempt attempt, List<SearchTargets.Shard> includedShards, ShardsResult result) {
+    NodePart part = new NodePart(attempt.peer, includedShards, attempt.operation, result);
     try {
       budget.reserveBytes(part.estimateBytes());
     } catch (WulanException failure) {
-      includedShards.forEach(
-          shard -> failShard(shard, shard.shard.toFailure(attempt.peer, failure.getFailure())));
-      return;
-    }
-    for (ShardProgress shard : includedShards) {
-      Invariants.checkInvariant(!shard.isFinished(), "two results include one shard");
-      shard.acceptedAttempt = attempt;
+      return failure.getFailure();
     }
     unfinishedCount -= includedShards.size();
     attempt.part = part;
     acceptedAttempts.add(attempt);
+    return null;
   }
 
-  /**
+  /** {@code budgetFailure} is the result of {@link #acceptPart} for {@code includedShards}. */
+  private void finishShards(
+      Attempt attempt, List<ShardProgress> includedShards, @Nullable Failure budgetFailure) {
+    for (ShardProgress shard : includedShards) {
+      if (budgetFailure != null) {
+        failShard(shard, shard.shard.toFailure(attempt.peer, budgetFailure));
+      } else {
+        Invariants.checkInvariant(!shard.isFinished(), "two results include one shard");
+        shard.acceptedAttempt = attempt;
+      }
+    }
+  }
+
+/**
    * Returns whether a late result for {@code includedShards} should replace the accepted results
    * that have some of them. It should if that saves asking its node again for a shard that no other
    * node is asked for, and the nodes of those results took less than {@code latencyNanos}.

@@ -1,5 +1,8 @@
 package wulan.coordinator.search.scatter;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.BitSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -120,12 +123,16 @@ class ShardAttemptTrackerTest {
     assertThatThrownBy(tracker::takeOutcome).isInstanceOf(IllegalStateException.class);
   }
 
-  @Test
-  void accountsForEachShardOnceInAnyOrderOfEvents() {
+  @ParameterizedTest
+@ValueSource(booleans = {false, true})
+void accountsForEachShardOnceInAnyOrderOfEvents(boolean startsWithCover) {
     for (int seed = 0; seed < 3_000; seed++) {
       budget = new MemoryBudgets().createResponseBudget();
       tracker = createTracker();
       SplittableRandom random = new SplittableRandom(seed);
+      if (startsWithCover) {
+        applyCoverEvents(random);
+      }
       for (long step = 0;
           !tracker.isFinished() || !tracker.reopenOutdatedRefusals().isEmpty();
           step++) {
@@ -145,6 +152,40 @@ class ShardAttemptTrackerTest {
           .as("seed %d", seed)
           .isEqualTo(RESULT_BYTES * outcome.parts().size());
     }
+  }
+
+  @Test
+  void failsTheShardsOfAFirstResultThatExceedsTheBudget() {
+    Attempt first = startFirstAttempt(0, 0b000111);
+    Attempt second = startFirstAttempt(1, 0b111000);
+    completeAttempt(first, Map.of(), 1, 10);
+    budget.releaseBytes(-ResponseBudget.getMaxResponseBytes());
+
+    completeAttempt(second, Map.of(), 1, 20);
+
+    RoundOutcome outcome = tracker.takeOutcome();
+    assertThat(outcome.parts()).map(NodePart::peer).containsExactly(peers.get(0));
+    assertThat(outcome.failures()).map(ShardFailure::shard).containsExactly(3, 4, 5);
+  }
+
+  /** Sends each shard to one node, and completes some requests, also before later ones start. */
+  private void applyCoverEvents(SplittableRandom random) {
+    long[] masks = new long[peers.size()];
+    for (int number = 0; number < SHARD_COUNT; number++) {
+      masks[random.nextInt(masks.length)] |= 1L << number;
+    }
+    for (int i = 0; i < masks.length; i++) {
+      Attempt attempt = masks[i] == 0 ? null : startFirstAttempt(i, masks[i]);
+      if (attempt != null && random.nextBoolean()) {
+        int number = Long.numberOfTrailingZeros(masks[i]);
+        completeAttempt(attempt, random.nextInt(4) > 0 ? Map.of() : Map.of(number, UNAVAILABLE), 1, 0);
+      }
+    }
+  }
+
+  private Attempt startFirstAttempt(int peerIndex, long shardMask) {
+    return tracker.startFirstAttempt(
+        peers.get(peerIndex), BitSet.valueOf(new long[] {shardMask}), OPERATION, 0);
   }
 
   private void applyRandomEvent(SplittableRandom random, long nowNanos) {
