@@ -62,7 +62,7 @@ final class PageComposer {
       }
     }
 
-/** Counts the leading hits that {@code isEarlier} accepts as those of earlier pages. */
+    /** Counts the leading hits that {@code isEarlier} accepts as those of earlier pages. */
     void skipCandidates(Predicate<Hit> isEarlier) {
       for (; nextIndex < candidates.size(); nextIndex++) {
         if (!isEarlier.test(candidates.get(nextIndex).ranked())) {

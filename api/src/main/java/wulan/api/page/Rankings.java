@@ -131,7 +131,7 @@ public final class Rankings {
         start, (int) Math.min(hits.size(), start + shownCount + body.hits().getLimit()));
   }
 
-/** Combines the results of {@link #listSearches}. {@code documentHashes} can lack hits. */
+  /** Combines the results of {@link #listSearches}. {@code documentHashes} can lack hits. */
   public List<Hit> combineRankings(List<Hits> rankings, Map<DocumentKey, Long> documentHashes) {
     List<List<Hit>> taggedRankings = new ArrayList<>(rankings.size());
     for (Hits ranking : rankings) {

@@ -25,7 +25,6 @@ import wulan.engineapi.search.NodeSearcher.Shard;
 import wulan.engineapi.search.PartialResult;
 import wulan.engineapi.search.ScoreStatistics;
 import wulan.engineapi.search.ShardSearchRequest;
-import wulan.runtime.ShardId;
 import wulan.runtime.memory.MemoryBudget;
 import wulan.runtime.memory.MemoryBudgets;
 
@@ -167,7 +166,7 @@ final class ComposedSearch implements PreparedSearch {
     Map<DocumentKey, Long> documentHashes =
         hashDocuments(rankings.selectHashedHits(rankedHits), shards, checkDeadline);
 
-return results.get(summaryIndex).withHits(rankings.combineRankings(rankedHits, documentHashes));
+    return results.get(summaryIndex).withHits(rankings.combineRankings(rankedHits, documentHashes));
   }
 
   private Map<DocumentKey, Long> hashDocuments(
@@ -177,7 +176,7 @@ return results.get(summaryIndex).withHits(rankings.combineRankings(rankedHits, d
     }
     List<Hit> hits = rankedHits.stream().map(hit -> hit.withSortValues(List.of())).toList();
 
-Map<DocumentKey, Long> hashes = new HashMap<>();
+    Map<DocumentKey, Long> hashes = new HashMap<>();
     for (Hit hit : searcher.fetchHits(idRequest, shards, hits, checkDeadline)) {
       hashes.put(
           new DocumentKey(hit),

@@ -1,6 +1,5 @@
 package wulan.coordinator.search.scatter;
 
-import java.util.function.BiConsumer;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -175,7 +175,9 @@ public final class ScatterRound {
       if (plan.hint() != null || !sendableShards.getFirst().triedPeers.isEmpty()) {
         services.hedgePolicy().chargeFurtherRequests(cover.size() - 1);
       }
-      sendRequests(cover, (peer, indices) -> sendRequest(peer, selectShards(sendableShards, indices), nowNanos));
+      sendRequests(
+          cover,
+          (peer, indices) -> sendRequest(peer, selectShards(sendableShards, indices), nowNanos));
     }
     if (tracker.isFinished()) {
       completeRound();
@@ -186,7 +188,8 @@ public final class ScatterRound {
    * The local request comes last, so that the others are on the network while its readers are
    * acquired.
    */
-  private static void sendRequests(Map<SearchPeer, BitSet> cover, BiConsumer<SearchPeer, BitSet> sender) {
+  private static void sendRequests(
+      Map<SearchPeer, BitSet> cover, BiConsumer<SearchPeer, BitSet> sender) {
     SearchPeer localPeer = null;
     for (Map.Entry<SearchPeer, BitSet> entry : cover.entrySet()) {
       if (entry.getKey().isLocal()) {
@@ -279,7 +282,10 @@ public final class ScatterRound {
   private void sendFirstRequest(SearchPeer peer, BitSet numbers) {
     Attempt attempt =
         tracker.startFirstAttempt(
-            peer, numbers, plan.operationFactory().createOperation(numbers.cardinality()), startNanos);
+            peer,
+            numbers,
+            plan.operationFactory().createOperation(numbers.cardinality()),
+            startNanos);
     IndexShards shards =
         createIndexShards(
             plan.shards().getFirst().index(), ((ShardSelection) attempt.targetShards).indices);
@@ -357,7 +363,10 @@ public final class ScatterRound {
       maxQueueNanos = Math.max(maxQueueNanos, response.queueNanos());
       task.getTrace()
           .recordResponse(
-              attempt.peer.getNode(), () -> describeShards(attempt.targetShards), latencyNanos, response);
+              attempt.peer.getNode(),
+              () -> describeShards(attempt.targetShards),
+              latencyNanos,
+              response);
       completeAttempt(attempt, response.result(), response.failures(), response.stateVersion());
     }
   }

@@ -1,10 +1,10 @@
 package wulan.coordinator.search.scatter;
 
-import java.util.BitSet;
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -41,23 +41,28 @@ final class ShardAttemptTracker {
   static final class Attempt {
     final SearchPeer peer;
     final List<SearchTargets.Shard> targetShards;
-final ShardsOperation operation;
+    final ShardsOperation operation;
     final long sendNanos;
 
     /** Null until the request is sent. */
     Rpc.@Nullable CallHandle call;
 
     /** Parallel to {@link #targetShards}; empty until {@link #getShards} is called. */
-private List<ShardProgress> shards = List.of();
+    private List<ShardProgress> shards = List.of();
 
-private boolean stalled;
+    private boolean stalled;
     private long latencyNanos;
 
     /** Null unless the result is accepted. */
     private @Nullable NodePart part;
 
     private Attempt(
-        SearchPeer peer, List<SearchTargets.Shard> targetShards, ShardsOperation operation, long sendNanos) { this.peer = peer; this.targetShards = targetShards;
+        SearchPeer peer,
+        List<SearchTargets.Shard> targetShards,
+        ShardsOperation operation,
+        long sendNanos) {
+      this.peer = peer;
+      this.targetShards = targetShards;
       this.operation = operation;
       this.sendNanos = sendNanos;
     }
@@ -164,7 +169,10 @@ private boolean stalled;
 
   /** Records a request for {@code attemptShards}, which are unfinished and new to {@code peer}. */
   Attempt startAttempt(
-      SearchPeer peer, List<ShardProgress> attemptShards, ShardsOperation operation, long nowNanos) {
+      SearchPeer peer,
+      List<ShardProgress> attemptShards,
+      ShardsOperation operation,
+      long nowNanos) {
     Attempt attempt = new Attempt(peer, listTargets(attemptShards), operation, nowNanos);
     addShards(attempt, attemptShards);
     inFlightAttempts.add(attempt);
@@ -193,7 +201,7 @@ private boolean stalled;
     return targets;
   }
 
-/**
+  /**
    * Returns the shards that need a further request, by ordinal. A repeated completion changes
    * nothing.
    */
@@ -206,7 +214,8 @@ private boolean stalled;
     Map<Integer, Failure> failures = completion.failuresByOrdinal();
     Failure budgetFailure = null;
     if (shards.isEmpty() && failures.isEmpty()) {
-      budgetFailure = acceptPart(attempt, attempt.targetShards, requireNonNull(completion.result()));
+      budgetFailure =
+          acceptPart(attempt, attempt.targetShards, requireNonNull(completion.result()));
       if (budgetFailure == null) {
         inFlightAttempts.remove(attempt);
         return List.of();
@@ -240,7 +249,8 @@ private boolean stalled;
           includedShards,
           budgetFailure != null
               ? budgetFailure
-              : acceptPart(attempt, listTargets(includedShards), requireNonNull(completion.result())));
+              : acceptPart(
+                  attempt, listTargets(includedShards), requireNonNull(completion.result())));
     }
     if (failures.isEmpty() && !overlaps && reopenedShards.isEmpty()) {
       return List.of();
@@ -262,7 +272,7 @@ private boolean stalled;
   void markStalled(Attempt attempt) {
     if (!attempt.stalled && inFlightAttempts.contains(attempt)) {
       getShards();
-attempt.stalled = true;
+      attempt.stalled = true;
       attempt.shards.forEach(shard -> shard.stalledCount++);
     }
   }
@@ -349,7 +359,8 @@ attempt.stalled = true;
         includedCount + failures.size() == targetShards.size(),
         "the results include %s shards and %s have failed, but the round has %s",
         includedCount,
-        failures.size(), targetShards.size());
+        failures.size(),
+        targetShards.size());
     releaseResults();
     return new RoundOutcome(parts, failures);
   }
@@ -403,7 +414,7 @@ attempt.stalled = true;
     }
   }
 
-/**
+  /**
    * Returns whether a late result for {@code includedShards} should replace the accepted results
    * that have some of them. It should if that saves asking its node again for a shard that no other
    * node is asked for, and the nodes of those results took less than {@code latencyNanos}.

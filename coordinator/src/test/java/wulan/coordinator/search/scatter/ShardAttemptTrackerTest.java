@@ -1,12 +1,10 @@
 package wulan.coordinator.search.scatter;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.BitSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -14,6 +12,8 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import wulan.api.search.ShardFailure;
 import wulan.coordinator.search.SearchFailures;
 import wulan.coordinator.search.protocol.SearchMessages.OpenContext;
@@ -124,8 +124,8 @@ class ShardAttemptTrackerTest {
   }
 
   @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void accountsForEachShardOnceInAnyOrderOfEvents(boolean startsWithCover) {
+  @ValueSource(booleans = {false, true})
+  void accountsForEachShardOnceInAnyOrderOfEvents(boolean startsWithCover) {
     for (int seed = 0; seed < 3_000; seed++) {
       budget = new MemoryBudgets().createResponseBudget();
       tracker = createTracker();
@@ -178,7 +178,8 @@ void accountsForEachShardOnceInAnyOrderOfEvents(boolean startsWithCover) {
       Attempt attempt = masks[i] == 0 ? null : startFirstAttempt(i, masks[i]);
       if (attempt != null && random.nextBoolean()) {
         int number = Long.numberOfTrailingZeros(masks[i]);
-        completeAttempt(attempt, random.nextInt(4) > 0 ? Map.of() : Map.of(number, UNAVAILABLE), 1, 0);
+        completeAttempt(
+            attempt, random.nextInt(4) > 0 ? Map.of() : Map.of(number, UNAVAILABLE), 1, 0);
       }
     }
   }

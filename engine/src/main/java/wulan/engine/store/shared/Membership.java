@@ -18,8 +18,11 @@ final class Membership {
    */
   private static final long STORE_ACCESS_INTERVAL_NANOS = Nanos.ofMillis(250);
 
-  /** The masks of a new subset take about 20 ms for 8 million documents. */
-  private static final long NEW_SUBSET_INTERVAL_NANOS = Nanos.ofMillis(250);
+  /**
+   * The masks of a new subset take about 2.5 ns for each document, so this interval bounds them at
+   * a twelfth of a core.
+   */
+  private static final long NEW_SUBSET_NANOS_PER_DOC = 30;
 
   /** The slots of all members. Do not modify. */
   final BitSet occupiedSlots = new BitSet();
@@ -36,7 +39,7 @@ final class Membership {
   /** The last subsets of the served slots that searches have named, newest first. */
   private volatile List<BitSet> recentSubsets = List.of();
 
-  private volatile long newSubsetNanos = System.nanoTime() - NEW_SUBSET_INTERVAL_NANOS;
+  private volatile long nextSubsetNanos = System.nanoTime();
 
   Membership(List<Member> members) {
     slotsByShardNumber =
@@ -77,10 +80,10 @@ final class Membership {
 
   /**
    * Records a search of {@code slots}, and returns whether their {@link SlotMasks} are worth
-   * computing: if a recent search has named the same, or if new subsets are rare, so that the
-   * shards' own indexes are probably not in the block cache.
+   * computing: if a recent search has named the same, or if new subsets are rare for an index of
+   * {@code docCount} documents. The shards' own indexes are then probably not in the block cache.
    */
-  boolean recordSubset(BitSet slots) {
+  boolean recordSubset(BitSet slots, long docCount) {
     List<BitSet> known = recentSubsets;
     if (known.contains(slots)) {
       return true;
@@ -91,9 +94,9 @@ final class Membership {
             .limit(SlotMasks.MAX_MASK_COUNT - 1)
             .toList();
     long nowNanos = System.nanoTime();
-    boolean isRare = nowNanos - newSubsetNanos >= NEW_SUBSET_INTERVAL_NANOS;
+    boolean isRare = nowNanos - nextSubsetNanos >= 0;
     if (isRare) {
-      newSubsetNanos = nowNanos;
+      nextSubsetNanos = nowNanos + NEW_SUBSET_NANOS_PER_DOC * docCount;
     }
     return isRare;
   }

@@ -129,11 +129,7 @@ public final class SharedSnapshot implements ShardSnapshot {
 
   /** Returns about how many documents {@code memberCount} members have, deleted ones included. */
   public long estimateDocCount(int memberCount) {
-    long docCount = 0;
-    for (SharedView view : views) {
-      docCount += view.getMaxDoc();
-    }
-    return docCount * memberCount / membership.occupiedSlots.cardinality();
+    return (long) getMaxDoc() * memberCount / membership.occupiedSlots.cardinality();
   }
 
   /** Returns whether {@link #hasSealedTail} holds for a member in the served {@code slots}. */
@@ -150,7 +146,7 @@ public final class SharedSnapshot implements ShardSnapshot {
       return this;
     }
     return slots.cardinality() * MAX_SUBSET_DIVISOR >= membership.servedSlots.cardinality()
-            && membership.recordSubset(slots)
+            && membership.recordSubset(slots, getMaxDoc())
         ? new SharedSnapshot(this, slots, part, partCount)
         : null;
   }
@@ -288,7 +284,11 @@ public final class SharedSnapshot implements ShardSnapshot {
 
   @Override
   public int getMaxDoc() {
-    return views.stream().mapToInt(SharedView::getMaxDoc).sum();
+    int maxDoc = 0;
+    for (SharedView view : views) {
+      maxDoc += view.getMaxDoc();
+    }
+    return maxDoc;
   }
 
   @Override

@@ -17,27 +17,43 @@ import wulan.engine.index.format.StoredIndex;
 final class SlotMasks {
   static final int MAX_MASK_COUNT = 8;
 
-  private record Mask(SharedSegment.Content content, BitSet excludedSlots, long[] words) {}
+  /** {@code words} has the documents below {@code maxDoc}, and every later bit. */
+  private record Mask(BitSet excludedSlots, int maxDoc, long[] words) {}
 
   /** Newest first. A lost race only repeats a computation. */
   private volatile List<Mask> masks = List.of();
 
-  /** Returns the documents outside {@code slots} as bits, or null if those are all. */
+  /**
+   * Returns the documents outside {@code slots} as bits, or null if those are all. The result can
+   * be longer than {@code content}. The caller does not modify {@code slots} afterwards.
+   */
   long @Nullable [] findOtherDocs(SharedSegment.Content content, BitSet slots) {
     if (!slots.intersects(content.slotSet())) {
       return null;
     }
-    BitSet excludedSlots = (BitSet) slots.clone();
-    excludedSlots.and(content.slotSet());
+    int maxDoc = content.index().getMaxDoc();
     List<Mask> known = masks;
+    Mask previous = null;
     for (Mask mask : known) {
-      if (mask.content == content && mask.excludedSlots.equals(excludedSlots)) {
-        return mask.words;
+      if (mask.excludedSlots.equals(slots)) {
+        previous = mask;
+        break;
       }
     }
-    Mask mask = new Mask(content, excludedSlots, computeWords(content, excludedSlots));
-    masks = Stream.concat(Stream.of(mask), known.stream()).limit(MAX_MASK_COUNT).toList();
-    return mask.words;
+    if (previous != null && previous.maxDoc >= maxDoc) {
+      return previous.words;
+    }
+    long[] words =
+        content.index() instanceof StoredIndex
+            ? computeWords(content, slots)
+            : extendWords(content, slots, previous);
+    masks =
+        Stream.concat(
+                Stream.of(new Mask(slots, maxDoc, words)),
+                known.stream().filter(mask -> !mask.excludedSlots.equals(slots)))
+            .limit(MAX_MASK_COUNT)
+            .toList();
+    return words;
   }
 
   /** Computes the masks of {@code content} that {@code predecessor} has. */
@@ -48,23 +64,32 @@ final class SlotMasks {
     }
   }
 
-  private static long[] computeWords(SharedSegment.Content content, BitSet excludedSlots) {
+  /** A tail only grows, so only the documents that {@code previous} lacks are read. */
+  private static long[] extendWords(
+      SharedSegment.Content content, BitSet excludedSlots, @Nullable Mask previous) {
+    int maxDoc = content.index().getMaxDoc();
+    long[] previousWords = previous == null ? new long[0] : previous.words;
+    long[] words = Arrays.copyOf(previousWords, DocSet.countBlocks(maxDoc));
+    Arrays.fill(words, previousWords.length, words.length, -1L);
+    for (int doc = previous == null ? 0 : previous.maxDoc; doc < maxDoc; doc++) {
+      long excludedBit = excludedSlots.get((int) content.slots().readValue(doc)) ? 1 : 0;
+      words[doc >> DocSet.BLOCK_SHIFT] &= ~(excludedBit << doc);
+    }
+    return words;
+  }
+
+  private static long[] computeWords(SharedSegment.Content content, BitSet slots) {
+    BitSet excludedSlots = (BitSet) slots.clone();
+    excludedSlots.and(content.slotSet());
     long[] words = new long[DocSet.countBlocks(content.index().getMaxDoc())];
     Arrays.fill(words, -1L);
     DocSet docs = Workspace.getCurrent().acquireSet();
-    if (!(content.index() instanceof StoredIndex)) {
-      // The column of a tail has no vector kernel, so one pass is faster than one for each range.
-      content.findDocs(0, SharedFields.SLOT_COUNT, docs);
-      content.slots().retainMatching(docs, slot -> excludedSlots.get((int) slot));
+    for (int start = excludedSlots.nextSetBit(0), end;
+        start >= 0;
+        start = excludedSlots.nextSetBit(end)) {
+      end = excludedSlots.nextClearBit(start);
+      content.findDocs(start, end - 1, docs);
       removeDocs(words, docs);
-    } else {
-      for (int start = excludedSlots.nextSetBit(0), end;
-          start >= 0;
-          start = excludedSlots.nextSetBit(end)) {
-        end = excludedSlots.nextClearBit(start);
-        content.findDocs(start, end - 1, docs);
-        removeDocs(words, docs);
-      }
     }
     Workspace.getCurrent().returnSet(docs);
     return words;
