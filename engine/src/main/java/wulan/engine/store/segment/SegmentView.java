@@ -28,7 +28,7 @@ public record SegmentView(
     @Nullable LiveDocsView liveDocsView,
     int deletedDocCount,
     int deletedWriteCount) {
-  /** The index of a segment. That of a tail is completed only by {@link #getIndex}. */
+  /** The index of a segment. A tail inverts each of its fields when that is first read. */
   public interface IndexSource {
     SegmentIndex getIndex();
 

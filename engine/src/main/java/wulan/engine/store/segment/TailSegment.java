@@ -22,7 +22,7 @@ import wulan.engine.index.Column;
 import wulan.engine.index.SegmentIndex;
 import wulan.engine.store.MetaFields;
 import wulan.engine.store.tail.AnalyzedDocument;
-import wulan.engine.store.tail.DeferredIndex;
+import wulan.engine.store.tail.TailIndex;
 import wulan.engine.store.tail.ValueColumn;
 import wulan.engineapi.store.Operation;
 import wulan.state.mapping.Mapping;
@@ -36,11 +36,11 @@ public final class TailSegment extends Segment {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(TailSegment.class);
 
-  private record IndexView(DeferredIndex.View view, Column seqNos, boolean hasIgnoredValues)
+  private record IndexView(SegmentIndex view, Column seqNos, boolean hasIgnoredValues)
       implements SegmentView.IndexSource {
     @Override
     public SegmentIndex getIndex() {
-      return view.getIndex();
+      return view;
     }
 
     @Override
@@ -57,7 +57,7 @@ public final class TailSegment extends Segment {
   private final int indexingStamp =
       ThreadLocalRandom.current().nextInt(1 << MetaFields.INDEXING_STAMP_BITS);
 
-  private final DeferredIndex index = new DeferredIndex();
+  private final TailIndex index = new TailIndex();
 
   /** The column {@link MetaFields#SEQ_NO}, which a fetch reads without inverting the documents. */
   private final ValueColumn seqNos = new ValueColumn();
@@ -188,7 +188,7 @@ public final class TailSegment extends Segment {
     rootDocs.set(endDoc - 1);
   }
 
-  /** See {@link DeferredIndex#setGrowthListener}. */
+  /** See {@link TailIndex#setGrowthListener}. */
   public void setGrowthListener(LongConsumer listener) {
     index.setGrowthListener(listener);
   }

@@ -7,7 +7,6 @@ import java.util.List;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.document.InvertableType;
 import org.apache.lucene.index.IndexableField;
-import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
@@ -95,21 +94,65 @@ public final class AnalyzedDocument {
     return vectors;
   }
 
-  /** Reads the values of one document after the other. Reusable; used by one thread. */
+  /** Returns whether the document's block is so long that a term can refer to an equal one. */
+  boolean isLarge() {
+    return data.length > Encoder.RETAINED_BYTES;
+  }
+
+  Reader openReader() {
+    return new Reader(data, startOffset, endOffset);
+  }
+
+  /** Returns one value of {@link ValueKind#NUMBER}. */
+  static byte[] encodeNumber(long number) {
+    byte[] value = new byte[1 + Long.BYTES];
+    value[0] = ValueKind.NUMBER_CODE;
+    BitUtil.VH_LE_LONG.set(value, 1, number);
+    return value;
+  }
+
+  /** Reads the values of a document, or the entries of a {@link FieldLog}. Used by one thread. */
   static final class Reader {
     /** What {@link #readIncrement} returns after the last token. */
     static final int END_OF_TOKENS = -1;
 
-    private final ByteArrayDataInput input = new ByteArrayDataInput();
-    private final BytesRef term = new BytesRef();
+    private final byte[] bytes;
+    private final int endOffset;
+    private final BytesRef term;
+    private int offset;
 
-    Reader(AnalyzedDocument document) {
-      input.reset(document.data, document.startOffset, document.endOffset - document.startOffset);
-      term.bytes = document.data;
+    Reader(byte[] bytes, int startOffset, int endOffset) {
+      this.bytes = bytes;
+      this.endOffset = endOffset;
+      offset = startOffset;
+      term = new BytesRef(bytes, 0, 0);
+    }
+
+    byte[] getBytes() {
+      return bytes;
+    }
+
+    int getOffset() {
+      return offset;
+    }
+
+    boolean hasRemaining() {
+      return offset < endOffset;
+    }
+
+    /** Returns the doc ID of the next entry of a log. */
+    int peekDoc() {
+      return (int) BitUtil.VH_LE_INT.get(bytes, offset);
+    }
+
+    int readDoc() {
+      int doc = peekDoc();
+      offset += Integer.BYTES;
+      return doc;
     }
 
     ValueKind readKind() {
-      return ValueKind.decodeKind(input.readByte());
+      return ValueKind.decodeKind(bytes[offset++]);
     }
 
     /** Returns the position increment of the next token, whose term follows. */
@@ -122,29 +165,33 @@ public final class AnalyzedDocument {
       return readCount();
     }
 
-    /** The result is valid until the next call; its bytes never change. */
+    /** The result is valid until the next call; its bytes do not change. */
     BytesRef readTerm() {
       int code = readCount();
-      int nextOffset = input.getPosition() + (code >> 1);
+      int nextOffset = offset + (code >> 1);
       if ((code & 1) != 0) {
-        nextOffset = input.getPosition();
-        input.setPosition(code >>> 1);
+        nextOffset = offset;
+        offset = code >>> 1;
         code = readCount();
       }
       term.length = code >> 1;
-      term.offset = input.getPosition();
-      input.setPosition(nextOffset);
+      term.offset = offset;
+      offset = nextOffset;
       return term;
     }
 
     long readNumber() {
-      return input.readLong();
+      offset += Long.BYTES;
+      return (long) BitUtil.VH_LE_LONG.get(bytes, offset - Long.BYTES);
     }
 
-    void skipValue(ValueKind kind) {
+    /** Returns the number of the value's tokens. */
+    int skipValue(ValueKind kind) {
+      int tokenCount = 0;
       if (kind.hasPostings() && !kind.isKeyword()) {
         while (readIncrement() != END_OF_TOKENS) {
           readTerm();
+          tokenCount++;
         }
         readGap();
       }
@@ -153,10 +200,11 @@ public final class AnalyzedDocument {
       } else if (kind.hasValues()) {
         readNumber();
       }
+      return tokenCount;
     }
 
     private int readCount() {
-      int first = input.readByte();
+      int first = bytes[offset++];
       return first >= 0 ? first : (first & 0x7F) | (readCount() << 7);
     }
   }

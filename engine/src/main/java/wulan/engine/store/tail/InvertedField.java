@@ -19,8 +19,12 @@ final class InvertedField {
   private final @Nullable ValueColumn norms;
   private final ValueColumn lengths = new ValueColumn();
 
+
+  /** With frequencies, the number of distinct terms of each document, by its rank in lengths. */
+  private int[] uniqueTermCounts = {};
+
+  private int finishedDocCount;
   private int docCount;
-  private int docLimit;
   private int minNorm = 0xFF;
   private long postingCount;
   private long occurrenceCount;
@@ -110,10 +114,16 @@ final class InvertedField {
     }
     lengths.addValue(options == IndexOptions.DOCS ? uniqueTermCount : length);
     lengths.finishDocument(doc);
-    docLimit = doc + 1;
+    if (options != IndexOptions.DOCS) {
+      if (finishedDocCount == uniqueTermCounts.length) {
+        uniqueTermCounts = TailArrays.growArray(uniqueTermCounts, finishedDocCount + 1);
+      }
+      uniqueTermCounts[finishedDocCount] = uniqueTermCount;
+    }
+    finishedDocCount++;
     docCount += length == 0 ? 0 : 1;
     postingCount += uniqueTermCount;
-    occurrenceCount += length;
+    occurrenceCount += options == IndexOptions.DOCS ? uniqueTermCount : length;
     position = -1;
     length = 0;
     overlapCount = 0;
@@ -137,21 +147,38 @@ final class InvertedField {
                 uniqueTermCount));
   }
 
-  /** Returns null if no document has a term. */
-  @Nullable TailTerms createView() {
-    if (docCount == 0) {
+  /**
+   * Returns the documents below {@code docLimit}, which are finished, or null if none has a term.
+   * Takes time in proportion to the later documents and their new terms.
+   */
+  @Nullable TailTerms createView(int docLimit) {
+    int visibleDocCount = docCount;
+    long visiblePostingCount = postingCount;
+    long visibleOccurrenceCount = occurrenceCount;
+    for (int rank = lengths.countDocs(docLimit); rank < finishedDocCount; rank++) {
+      long docLength = lengths.getFirstValue(rank);
+      visibleDocCount -= Long.signum(docLength);
+      visiblePostingCount -= options == IndexOptions.DOCS ? docLength : uniqueTermCounts[rank];
+      visibleOccurrenceCount -= docLength;
+    }
+    if (visibleDocCount == 0) {
       return null;
     }
-    TermDictionary.View terms = dictionary.createView();
+    // Terms get their IDs in the order of their first documents.
+    int termCount = dictionary.getTermCount();
+    while (lists.getFirstDoc(termCount - 1) >= docLimit) {
+      termCount--;
+    }
     FieldTerms.Statistics statistics =
-        new FieldTerms.Statistics(terms.getTermCount(), docCount, postingCount, occurrenceCount);
+        new FieldTerms.Statistics(
+            termCount, visibleDocCount, visiblePostingCount, visibleOccurrenceCount);
     return new TailTerms(
-        terms,
+        dictionary.createView(termCount),
         lists,
         options,
         docLimit,
         norms == null ? Impacts.DEFAULT_NORM : minNorm,
-        lengths.createView(null),
+        lengths.createView(null, docLimit),
         statistics);
   }
 
@@ -159,6 +186,7 @@ final class InvertedField {
     return dictionary.getMemoryBytes()
         + lists.getMemoryBytes()
         + lengths.getMemoryBytes()
+        + (long) Integer.BYTES * uniqueTermCounts.length
         + (norms == null ? 0 : norms.getMemoryBytes());
   }
 }

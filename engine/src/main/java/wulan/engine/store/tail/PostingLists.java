@@ -77,6 +77,11 @@ final class PostingLists {
         + entries[getAddress(list) + (getEntryCount(list) - 1) * entryLength];
   }
 
+  /** Requires that the term has an occurrence. */
+  int getFirstDoc(int termId) {
+    return pool[getAddress(lists[termId])];
+  }
+
   int[] getPool() {
     return pool;
   }

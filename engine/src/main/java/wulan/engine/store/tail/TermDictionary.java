@@ -26,11 +26,11 @@ public final class TermDictionary {
     private final SignatureHolder signatures;
     private SortedOrder.@Nullable Permutation permutation;
 
-    private View(TermDictionary dictionary) {
+    private View(TermDictionary dictionary, int count) {
       bytes = dictionary.bytes;
       offsets = dictionary.offsets;
       slots = dictionary.slots;
-      count = dictionary.count;
+      this.count = count;
       order = dictionary.order;
       signatures = dictionary.signatures;
     }
@@ -222,9 +222,18 @@ public final class TermDictionary {
 
   public View createView() {
     if (view == null) {
-      view = new View(this);
+      view = new View(this, count);
     }
     return view;
+  }
+
+  /** Returns the first {@code termCount} terms. */
+  View createView(int termCount) {
+    return termCount == count ? createView() : new View(this, termCount);
+  }
+
+  int getTermCount() {
+    return count;
   }
 
   public long getMemoryBytes() {

@@ -113,7 +113,68 @@ public final class ValueColumn {
    * values are its term IDs.
    */
   public @Nullable Column createView(TermDictionary.@Nullable View terms) {
-    return docCount == 0 ? null : new View(this, terms);
+    return createView(terms, Integer.MAX_VALUE);
+  }
+
+  /** Like {@link #createView(TermDictionary.View)}, for the documents below {@code docLimit}. */
+  @Nullable Column createView(TermDictionary.@Nullable View terms, int docLimit) {
+    int prefixDocCount = countDocs(docLimit);
+    return prefixDocCount == 0 ? null : new View(this, terms, prefixDocCount);
+  }
+
+  /** Returns the number of finished documents with a value below {@code docLimit}. */
+  int countDocs(int docLimit) {
+    if (docCount == 0 || docs[docCount - 1] < docLimit) {
+      return docCount;
+    }
+    int rank = Arrays.binarySearch(docs, 0, docCount, docLimit);
+    return rank >= 0 ? rank : -1 - rank;
+  }
+
+  /** Returns the first value of the finished document of {@code rank}. */
+  long getFirstValue(int rank) {
+    return values[starts[rank]];
+  }
+
+  /** Treats the values as term IDs, and returns 1 more than the highest below {@code docLimit}. */
+  int countTermIds(int docLimit) {
+    long maxTermId = -1;
+    for (int index = 0, end = starts[countDocs(docLimit)]; index < end; index++) {
+      maxTermId = Math.max(maxTermId, values[index]);
+    }
+    return (int) maxTermId + 1;
+  }
+
+  private Range getLastBlockRange(int prefixDocCount) {
+    if (prefixDocCount == docCount) {
+      return new Range(lastBlockMin, lastBlockMax);
+    }
+    int firstRank = countDocs(docs[prefixDocCount - 1] & -(1 << DocSet.BLOCK_SHIFT));
+    return Range.EMPTY.extendRange(values, starts[firstRank], starts[prefixDocCount]);
+  }
+
+  private Range getRange(int prefixDocCount, Range lastBlockRange) {
+    if (prefixDocCount == docCount) {
+      return new Range(minValue, maxValue);
+    }
+    // A block without a document has the bounds 0, so only a dense column can use them.
+    return hasBounds && docs[prefixDocCount - 1] == prefixDocCount - 1
+        ? lastBlockRange.extendRange(bounds, 0, 2 * ((prefixDocCount - 1) >> DocSet.BLOCK_SHIFT))
+        : Range.EMPTY.extendRange(values, 0, starts[prefixDocCount]);
+  }
+
+  private record Range(long min, long max) {
+    static final Range EMPTY = new Range(Long.MAX_VALUE, Long.MIN_VALUE);
+
+    Range extendRange(long[] numbers, int from, int to) {
+      long newMin = min;
+      long newMax = max;
+      for (int index = from; index < to; index++) {
+        newMin = Math.min(newMin, numbers[index]);
+        newMax = Math.max(newMax, numbers[index]);
+      }
+      return new Range(newMin, newMax);
+    }
   }
 
   long getMemoryBytes() {
@@ -136,20 +197,25 @@ public final class ValueColumn {
     private final long maxValue;
     private final TermDictionary.@Nullable View terms;
 
-    View(ValueColumn column, TermDictionary.@Nullable View terms) {
+    View(ValueColumn column, TermDictionary.@Nullable View terms, int docCount) {
       values = column.values;
       docs = column.docs;
       starts = column.starts;
-      docCount = column.docCount;
+      this.docCount = docCount;
       lastDoc = docs[docCount - 1];
       singleValued = starts[docCount] == docCount;
       this.terms = terms;
       // The bounds of term IDs say nothing about ordinals.
       bounds = terms == null && column.hasBounds ? column.bounds : null;
-      lastBlockMin = column.lastBlockMin;
-      lastBlockMax = column.lastBlockMax;
-      minValue = terms == null ? column.minValue : Long.MIN_VALUE;
-      maxValue = terms == null ? column.maxValue : Long.MAX_VALUE;
+      Range lastBlockRange = column.getLastBlockRange(docCount);
+      lastBlockMin = lastBlockRange.min;
+      lastBlockMax = lastBlockRange.max;
+      Range range =
+          terms == null
+              ? column.getRange(docCount, lastBlockRange)
+              : new Range(Long.MIN_VALUE, Long.MAX_VALUE);
+      minValue = range.min;
+      maxValue = range.max;
     }
 
     @Override

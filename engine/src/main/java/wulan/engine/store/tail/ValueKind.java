@@ -37,6 +37,8 @@ record ValueKind(
   /** One number in {@link DocValuesType#NUMERIC} doc values. */
   static final ValueKind NUMBER;
 
+  static final int NUMBER_CODE = 1 << VALUES_TYPE_SHIFT;
+
   static {
     for (int code = 0; code < KINDS_BY_CODE.length; code++) {
       KINDS_BY_CODE[code] =
@@ -46,7 +48,7 @@ record ValueKind(
               VALUES_TYPES[(code >> VALUES_TYPE_SHIFT) & INDEX_MASK],
               (code & KEYWORD_FLAG) != 0);
     }
-    NUMBER = KINDS_BY_CODE[1 << VALUES_TYPE_SHIFT];
+    NUMBER = KINDS_BY_CODE[NUMBER_CODE];
   }
 
   /** Returns the code of {@code field}'s kind, which is below 128. Offsets are not indexed. */
