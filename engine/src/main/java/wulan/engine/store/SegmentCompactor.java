@@ -31,6 +31,7 @@ import wulan.engine.store.segment.SegmentView;
 import wulan.engine.store.segment.SegmentWriter;
 import wulan.engine.store.segment.SegmentWriter.TombstoneExpiry;
 import wulan.engine.store.segment.TailSegment;
+import wulan.engine.store.tail.TailIndex;
 import wulan.engine.store.value.ValueAppender;
 import wulan.engine.store.value.ValueFile;
 import wulan.engineapi.store.CorruptRecordException;
@@ -346,6 +347,11 @@ final class SegmentCompactor {
     int end = findTailEnd(views);
     if (firstTail == end) {
       return describeFiles(checkpoint, firstTail, new MergeResult(null, -1));
+    }
+    for (SegmentView tail : views.subList(firstTail, end)) {
+      if (tail.getLiveDocCount() > 0) {
+        TailIndex.invertFields(tail.getIndex(), abortCheck);
+      }
     }
     int start = firstTail;
     while (start > 0

@@ -438,7 +438,7 @@ public final class SharedIndex {
   }
 
   private boolean flushTail(SharedWriter writer) throws IOException {
-    writer.state().sealTail();
+    writer.sealTail();
     writer.mergeSegments(WorkClass.FLUSH, planner::selectFlush);
     scheduleSmallMerge(writer.state());
     return false;

@@ -16,6 +16,7 @@ import org.apache.lucene.util.IORunnable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import wulan.engine.index.SegmentIndex;
 import wulan.engine.store.ShardSnapshot;
 import wulan.engine.store.file.ReferenceCount;
 import wulan.engine.store.segment.SegmentList;
@@ -402,9 +403,10 @@ final class SharedState {
     member.deferredDeletions = null;
   }
 
-  /** Starts a new tail if the open one has a document. */
-  synchronized void sealTail() {
-    if (tail.getDocCount() > 0) {
+  /** Starts a new tail and returns the documents of the open one, or null if it has none. */
+  synchronized @Nullable SegmentIndex sealTail() throws IOException {
+    SegmentIndex documents = isOpen() && tail.getDocCount() > 0 ? tail.getContent().index() : null;
+    if (documents != null) {
       runChange(
           () -> {
             tail.sealTail();
@@ -415,6 +417,7 @@ final class SharedState {
             references = null;
           });
     }
+    return documents;
   }
 
   /**

@@ -15,6 +15,7 @@ import wulan.engine.index.format.FilterStatistics;
 import wulan.engine.index.format.IndexMerger;
 import wulan.engine.index.format.OrderGoal;
 import wulan.engine.store.file.Pacer;
+import wulan.engine.store.tail.TailIndex;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.budget.WorkClass;
 
@@ -30,6 +31,14 @@ record SharedWriter(
 
   /** With more, or while an import waits, routine merges get the whole background budget. */
   private static final int MAX_ROUTINE_SEGMENT_COUNT = 12;
+
+  /** Starts a new tail. It inverts the previous one, which a selector reads under the monitor. */
+  void sealTail() throws IOException {
+    SegmentIndex sealed = state.sealTail();
+    if (sealed != null) {
+      TailIndex.invertFields(sealed, createPacer(WorkClass.FLUSH, () -> {})::paceWork);
+    }
+  }
 
   /** Runs the merge that {@code selector} picks; returns false if it picks none. */
   boolean mergeSegments(

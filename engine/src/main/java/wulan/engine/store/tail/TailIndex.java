@@ -13,6 +13,7 @@ import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.FieldInfos;
 import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.util.IORunnable;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.FieldNumbers;
 import wulan.engine.index.SegmentIndex;
@@ -36,6 +37,9 @@ public final class TailIndex {
   private static final int MAX_PENDING_DOC_COUNT = 64;
 
   private static final long MAX_PENDING_BYTES = 128 << 10;
+
+  /** A flush inverts a field for this many documents at a time, which takes under a millisecond. */
+  private static final int SLICE_DOC_COUNT = 128;
 
   /** What a field takes once it is read: its structures, their views and its FieldInfo. */
   private static final int FIELD_BYTES = 1200;
@@ -135,6 +139,31 @@ public final class TailIndex {
   /** Takes constant time, unless the index has vectors. */
   public SegmentIndex createView() {
     return new TailView(this, vectors.createViews(), docCount);
+  }
+
+  /**
+   * Inverts all fields of {@code view} if it is one of a tail, so that a merge can read them at
+   * once.
+   *
+   * @param abortCheck is called regularly and without a lock, and can block or throw
+   */
+  public static void invertFields(SegmentIndex view, IORunnable abortCheck) throws IOException {
+    if (view instanceof TailView tail) {
+      tail.getIndex().invertFields(view.getMaxDoc(), abortCheck);
+    }
+  }
+
+  private void invertFields(int docLimit, IORunnable abortCheck) throws IOException {
+    for (FieldLog log : getLayout().logs()) {
+      for (int sliceEnd = 0; sliceEnd < docLimit; ) {
+        sliceEnd = Math.min(docLimit, sliceEnd + SLICE_DOC_COUNT);
+        synchronized (log.field) {
+          invertLog(log, sliceEnd);
+        }
+        abortCheck.run();
+      }
+    }
+    reportGrowth();
   }
 
   /**

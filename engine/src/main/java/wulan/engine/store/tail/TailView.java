@@ -34,6 +34,10 @@ final class TailView implements SegmentIndex {
     this.docCount = docCount;
   }
 
+  TailIndex getIndex() {
+    return index;
+  }
+
   private TailField.View getField(String name) {
     FieldCache known = cache;
     if (known == null) {

@@ -1,6 +1,7 @@
 package wulan.engine.store.tail;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.IORunnable;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +62,26 @@ class LazyInversionTest {
     checkView(new CountedView(latest, 302));
     checkView(new CountedView(earlier, 300));
     assertThat(index.listUninvertedFields()).isEmpty();
+  }
+
+  @Test
+  void flushInvertsAllFieldsInSlicesAndCanResumeAfterAnAbort() throws IOException {
+    addDocuments(1_000);
+    SegmentIndex view = index.createView();
+    AtomicLong checkCount = new AtomicLong();
+    IORunnable abortCheck =
+        () -> {
+          if (checkCount.incrementAndGet() == 3) {
+            throw new IOException("aborted");
+          }
+        };
+
+    assertThatIOException().isThrownBy(() -> TailIndex.invertFields(view, abortCheck));
+    assertThat(index.listUninvertedFields()).containsExactly("title", "serial");
+    TailIndex.invertFields(view, abortCheck);
+
+    assertThat(index.listUninvertedFields()).isEmpty();
+    checkView(new CountedView(view, 1_000));
   }
 
   @Test
