@@ -19,7 +19,6 @@ final class InvertedField {
   private final @Nullable ValueColumn norms;
   private final ValueColumn lengths = new ValueColumn();
 
-
   /** With frequencies, the number of distinct terms of each document, by its rank in lengths. */
   private int[] uniqueTermCounts = {};
 

@@ -145,7 +145,9 @@ final class TailField {
     }
   }
 
-  /** Returns the documents below {@code docLimit}, which are all inverted. Later ones can be too. */
+  /**
+   * Returns the documents below {@code docLimit}, which are all inverted. Later ones can be too.
+   */
   View createView(int docLimit) {
     checkIntact();
     if (lastDoc >= docLimit) {

@@ -167,8 +167,8 @@ public final class TailIndex {
   }
 
   /**
-   * Sets what receives each change of {@link #getMemoryBytes} that a view causes. It runs
-   * on the reader's thread, and must not block.
+   * Sets what receives each change of {@link #getMemoryBytes} that a view causes. It runs on the
+   * reader's thread, and must not block.
    */
   public void setGrowthListener(LongConsumer listener) {
     if (growthListener != listener) {
