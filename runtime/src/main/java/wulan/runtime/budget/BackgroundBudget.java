@@ -1,17 +1,16 @@
 package wulan.runtime.budget;
 
+import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
-import wulan.runtime.RunQueueClock;
 
 /**
  * The bytes and the CPU time that all background work of a node shares. A limit applies only while
  * the node serves the requests that it protects. Thread-safe. See
  * journal/decisions/background-budget.md.
  *
- * <p>The charge for CPU time depends on how long the work has waited for a processor, which shows
- * whether other threads need it, also those of other processes. So work on idle processors gets
- * several times the limit, and routine work on saturated ones a part of it. See
- * journal/decisions/yielding-background-work.md.
+ * <p>The charge for CPU time follows the idle time of the processors, which other processes can
+ * share. So work on idle processors gets several times the limit, and on saturated ones its {@link
+ * WorkClass#getMinCpuShare}. See journal/decisions/yielding-background-work.md.
  */
 public final class BackgroundBudget {
   /** The rate of a budget whose limits have not been set. */
@@ -27,22 +26,23 @@ public final class BackgroundBudget {
     SEARCHES
   }
 
-  /** CPU time without a wait is charged at this fraction. */
-  private static final int IDLE_CPU_DIVISOR = 3;
-
-  /** The time in a run queue is charged at this multiple. */
-  private static final int WAIT_FACTOR = 4;
-
-  /** Routine work is charged at most this multiple of its CPU time, and other work at most once. */
-  private static final int MAX_ROUTINE_CPU_FACTOR = 6;
+  /** Work on idle processors gets this multiple of the limit. */
+  private static final double MAX_CPU_SHARE = 3;
 
   private final LongSupplier clock;
   private final PriorityBucket byteBucket = new PriorityBucket();
   private final PriorityBucket cpuBucket = new PriorityBucket();
+  private final IdleController idleController;
+  private volatile double cpuLimit = 1;
   private volatile Traffic traffic = Traffic.NONE;
 
   /** {@code clock} returns monotonic nanoseconds on any thread. */
   public BackgroundBudget(LongSupplier clock) {
+    this(clock, new IdleMeter()::measureIdleShare);
+  }
+
+  BackgroundBudget(LongSupplier clock, DoubleSupplier idleMeter) {
+    idleController = new IdleController(idleMeter, clock.getAsLong());
     this.clock = clock;
     byteBucket.setRate(clock.getAsLong(), DEFAULT_BYTES_PER_SECOND);
   }
@@ -53,6 +53,7 @@ public final class BackgroundBudget {
    */
   public synchronized void setLimits(Traffic traffic, long bytesPerSecond, double processorCount) {
     this.traffic = traffic;
+    cpuLimit = processorCount;
     long nowNanos = clock.getAsLong();
     byteBucket.setRate(nowNanos, bytesPerSecond);
     cpuBucket.setRate(nowNanos, traffic == Traffic.SEARCHES ? (long) (processorCount * 1e9) : 0);
@@ -70,19 +71,15 @@ public final class BackgroundBudget {
     }
   }
 
-  /**
-   * Records CPU time that {@code workClass} has used.
-   *
-   * @param waitNanos the thread's time in a run queue meanwhile, or {@link RunQueueClock#UNKNOWN}
-   */
-  public synchronized void chargeCpu(WorkClass workClass, long cpuNanos, long waitNanos) {
-    long maxNanos = workClass.isRoutine() ? MAX_ROUTINE_CPU_FACTOR * cpuNanos : cpuNanos;
-    cpuBucket.chargeUnits(
-        clock.getAsLong(),
-        workClass,
-        waitNanos == RunQueueClock.UNKNOWN
-            ? cpuNanos
-            : Math.min(maxNanos, cpuNanos / IDLE_CPU_DIVISOR + WAIT_FACTOR * waitNanos));
+  /** Records CPU time that {@code workClass} has used. It can read files of the kernel. */
+  public void chargeCpu(WorkClass workClass, long cpuNanos) {
+    if (isLimitingCpu()) {
+      double allowance = idleController.updateAllowance(clock.getAsLong(), cpuNanos, cpuLimit);
+      double share = Math.clamp(allowance, workClass.getMinCpuShare(), MAX_CPU_SHARE);
+      synchronized (this) {
+        cpuBucket.chargeUnits(clock.getAsLong(), workClass, (long) (cpuNanos / share));
+      }
+    }
   }
 
   /** Returns 0 if {@code workClass} may work now, and otherwise the time until it asks again. */

@@ -23,8 +23,12 @@ public enum WorkClass {
   /** The periodic verification of all files. It never ends, so it gets only its minimum share. */
   SCRUB;
 
-  /** Returns whether the work can wait for minutes, and so mostly uses idle processors. */
-  boolean isRoutine() {
-    return compareTo(OPTIMIZATION) >= 0;
+  /** Returns the part of the CPU limit that the class can use of saturated processors. */
+  double getMinCpuShare() {
+    return switch (this) {
+      case SOLE_COPY_REBUILD, REBUILD, URGENT, FLUSH -> 1;
+      case MERGE, TRANSFER -> 1 / 2.0;
+      case OPTIMIZATION, ROUTINE_MERGE, MEMBER_MERGE, SCRUB -> 1 / 6.0;
+    };
   }
 }

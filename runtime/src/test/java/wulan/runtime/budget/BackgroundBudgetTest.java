@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.within;
 
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.function.DoubleSupplier;
 import org.junit.jupiter.api.Test;
 import wulan.runtime.Nanos;
-import wulan.runtime.RunQueueClock;
 import wulan.runtime.budget.BackgroundBudget.Traffic;
 
 /** The shares of classes that always have work, in virtual time. */
@@ -18,7 +18,9 @@ class BackgroundBudgetTest {
   private static final double MIN_SHARE = PriorityBucket.MIN_SHARE;
 
   private long nowNanos = 1;
-  private final BackgroundBudget budget = new BackgroundBudget(() -> nowNanos);
+  private DoubleSupplier idleMeter = () -> Double.NaN;
+  private final BackgroundBudget budget =
+      new BackgroundBudget(() -> nowNanos, () -> idleMeter.getAsDouble());
 
   @Test
   void highestClassGetsAllButTheMinimumSharesOfTheOthers() {
@@ -73,34 +75,46 @@ class BackgroundBudgetTest {
   void cpuTimeIsLimitedOnlyBesideSearches() {
     budget.setLimits(Traffic.SEARCHES, BYTES_PER_SECOND, 0.5);
     nowNanos += Nanos.ofSeconds(1); // Each class collects its burst.
-    budget.chargeCpu(WorkClass.MERGE, Nanos.ofSeconds(1), RunQueueClock.UNKNOWN);
+    budget.chargeCpu(WorkClass.MERGE, Nanos.ofSeconds(1));
     nowNanos += Nanos.ofMillis(1900);
     assertThat(budget.computeDelayNanos(WorkClass.MERGE)).isPositive();
     nowNanos += Nanos.ofMillis(200);
     assertThat(budget.computeDelayNanos(WorkClass.MERGE)).isZero();
 
-    budget.chargeCpu(WorkClass.MERGE, Nanos.ofSeconds(1), RunQueueClock.UNKNOWN);
+    budget.chargeCpu(WorkClass.MERGE, Nanos.ofSeconds(1));
     budget.setLimits(Traffic.WRITES, BYTES_PER_SECOND, 0.5);
     assertThat(budget.computeDelayNanos(WorkClass.MERGE)).isZero();
   }
 
   @Test
   void workOnIdleProcessorsGetsThreeTimesTheLimit() {
-    assertThat(measureCpuShare(WorkClass.ROUTINE_MERGE, 0)).isCloseTo(3, within(0.05));
-    assertThat(measureCpuShare(WorkClass.FLUSH, 0)).isCloseTo(3, within(0.05));
+    assertThat(measureCpuShare(WorkClass.ROUTINE_MERGE, 0, RUN_SECONDS * 1000))
+        .isCloseTo(0.75, within(0.01));
   }
 
   @Test
-  void routineWorkYieldsToTheThreadsThatItWaitsFor() {
-    assertThat(measureCpuShare(WorkClass.ROUTINE_MERGE, 0.5)).isCloseTo(3 / 7.0, within(0.01));
-    assertThat(measureCpuShare(WorkClass.ROUTINE_MERGE, 50)).isCloseTo(1 / 6.0, within(0.01));
-    assertThat(measureCpuShare(WorkClass.OPTIMIZATION, 50)).isCloseTo(1 / 6.0, within(0.01));
+  void workLeavesASixthOfTheProcessorsIdle() {
+    for (double requestShare : new double[] {0.3, 0.5, 0.7}) {
+      assertThat(measureCpuShare(WorkClass.ROUTINE_MERGE, requestShare, RUN_SECONDS * 1000))
+          .isCloseTo(0.83 - requestShare, within(0.02));
+    }
   }
 
   @Test
-  void otherWorkKeepsTheLimitOnSaturatedProcessors() {
-    assertThat(measureCpuShare(WorkClass.MERGE, 50)).isCloseTo(1, within(0.02));
-    assertThat(measureCpuShare(WorkClass.FLUSH, 50)).isCloseTo(1, within(0.02));
+  void workKeepsAMinimumShareOfSaturatedProcessors() {
+    Map.of(WorkClass.ROUTINE_MERGE, 0.25 / 6, WorkClass.MERGE, 0.25 / 2, WorkClass.FLUSH, 0.25)
+        .forEach(
+            (workClass, share) ->
+                assertThat(measureCpuShare(workClass, 1, RUN_SECONDS * 1000))
+                    .isCloseTo(share, within(0.005)));
+  }
+
+  @Test
+  void workAfterALongPauseDoesNotSaturateTheProcessors() {
+    measureCpuShare(WorkClass.ROUTINE_MERGE, 0, 5000);
+    nowNanos += Nanos.ofSeconds(60);
+
+    assertThat(measureCpuShare(WorkClass.ROUTINE_MERGE, 0.7, 500)).isLessThan(0.15);
   }
 
   @Test
@@ -111,20 +125,28 @@ class BackgroundBudgetTest {
     assertThat(budget.computeDelayNanos(WorkClass.FLUSH)).isZero();
   }
 
-  /** Returns the CPU time of a class that waits {@code waitFactor} times that, over the limit. */
-  private double measureCpuShare(WorkClass workClass, double waitFactor) {
-    double processorCount = 0.1;
+  /** Returns the class's share of one processor, of which requests take {@code requestShare}. */
+  private double measureCpuShare(WorkClass workClass, double requestShare, int durationMillis) {
     long sliceNanos = Nanos.ofMillis(1);
-    budget.setLimits(Traffic.SEARCHES, BYTES_PER_SECOND, processorCount);
-    int sliceCount = 0;
-    for (int millis = 0; millis < RUN_SECONDS * 1000; millis++) {
+    budget.setLimits(Traffic.SEARCHES, BYTES_PER_SECOND, 0.25);
+    int[] sliceCount = {0};
+    long[] sample = {0, 0};
+    idleMeter =
+        () -> {
+          double usedShare =
+              (double) (sliceCount[0] - sample[0]) * sliceNanos / (nowNanos - sample[1]);
+          sample[0] = sliceCount[0];
+          sample[1] = nowNanos;
+          return Math.max(0, 1 - requestShare - usedShare);
+        };
+    for (int millis = 0; millis < durationMillis; millis++) {
       nowNanos += sliceNanos;
       if (budget.computeDelayNanos(workClass) == 0) {
-        budget.chargeCpu(workClass, sliceNanos, (long) (waitFactor * sliceNanos));
-        sliceCount++;
+        sliceCount[0]++;
+        budget.chargeCpu(workClass, sliceNanos);
       }
     }
-    return sliceCount / (RUN_SECONDS * 1000 * processorCount);
+    return (double) sliceCount[0] / durationMillis;
   }
 
   @Test

@@ -7,7 +7,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.apache.lucene.util.IORunnable;
 import wulan.runtime.Nanos;
-import wulan.runtime.RunQueueClock;
 import wulan.runtime.budget.BackgroundBudget;
 import wulan.runtime.budget.WorkClass;
 
@@ -19,7 +18,7 @@ import wulan.runtime.budget.WorkClass;
  * thread that has created it.
  */
 public final class Pacer {
-  /** The clocks and the yield take system calls, so they are made only this often. */
+  /** The CPU clock and the yield take system calls, so they are made only this often. */
   private static final long CHARGE_INTERVAL_NANOS = Nanos.ofMillis(2);
 
   private static final long MAX_UNCHARGED_BYTES = 256 << 10;
@@ -37,9 +36,6 @@ public final class Pacer {
   private long chargeNanos = System.nanoTime();
   private long chargedCpuNanos = THREAD_CLOCK.getCurrentThreadCpuTime();
   private long unchargedBytes;
-
-  /** The last reading of the {@link RunQueueClock}. It is read only while CPU time is limited. */
-  private long chargedWaitNanos = RunQueueClock.UNKNOWN;
 
   /**
    * @param workClass returns the current class of the task, which can rise while it runs
@@ -79,16 +75,9 @@ public final class Pacer {
   /** Charges {@code byteCount} and the work so far without waiting, so later work waits for it. */
   public void chargeBytes(long byteCount) {
     long cpuNanos = THREAD_CLOCK.getCurrentThreadCpuTime();
-    long waitNanos = budget.isLimitingCpu() ? RunQueueClock.readWaitNanos() : RunQueueClock.UNKNOWN;
     WorkClass currentClass = workClass.get();
     budget.chargeBytes(currentClass, unchargedBytes + byteCount);
-    budget.chargeCpu(
-        currentClass,
-        cpuNanos - chargedCpuNanos,
-        Math.min(waitNanos, chargedWaitNanos) == RunQueueClock.UNKNOWN
-            ? RunQueueClock.UNKNOWN
-            : waitNanos - chargedWaitNanos);
-    chargedWaitNanos = waitNanos;
+    budget.chargeCpu(currentClass, cpuNanos - chargedCpuNanos);
     chargedCpuNanos = cpuNanos;
     unchargedBytes = 0;
   }
