@@ -133,7 +133,8 @@ final class NodeAssembly implements Closeable {
             clusterService.getClusterView(),
             services.getAdminClient(),
             clusterService::getStats,
-            () -> stores != null && stores.getSharedIndexes().hasReturningShard());
+            () -> stores != null && stores.getSharedIndexes().hasReturningShard(),
+ services.getSearchCoordinator()::shouldShedClients);
     registerRoutes(runtime, options, schemas, adminContext);
     metrics = new NodeMetrics(runtime, adminContext);
     new NodeStatsRoutes(adminContext, runtime, metrics).registerRoutes(router);

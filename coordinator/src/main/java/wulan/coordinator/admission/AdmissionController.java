@@ -2,6 +2,8 @@ package wulan.coordinator.admission;
 
 import static java.util.Objects.requireNonNull;
 
+import wulan.runtime.task.LoopLagMeter;
+import wulan.runtime.network.Lane;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -80,26 +82,26 @@ public final class AdmissionController {
    * shareFactor} divides it among the flows as in {@link FairShares}.
    */
   public AdmissionController(
-      Scheduler scheduler, Supplier<ClusterState> stateSupplier, long capacity, int shareFactor) {
-    this.scheduler = scheduler;
+      Lane lane, Supplier<ClusterState> stateSupplier, long capacity, int shareFactor) {
+    this.scheduler = lane.scheduler();
     this.stateSupplier = stateSupplier;
-    this.loopLag = new LoopLagMeter(scheduler);
+    this.loopLag = lane.lagMeter();
     this.capacity = capacity;
     shares = new FairShares<>(() -> capacity, shareFactor);
     for (RequestKind kind : RequestKind.values()) {
-      pools.put(kind, new RequestFlow(new RequestFlow.Key(kind, null), scheduler.getNanos()));
+      long nowNanos = scheduler.getNanos();
+ pools.put(kind, new RequestFlow(new RequestFlow.Key(kind, null), new SurgeDetector(nowNanos), nowNanos));
     }
   }
 
   /** Throws a 429 if a request would be refused anyway, which saves parsing it. Thread-safe. */
   public void precheckRequest(RequestKind kind, String indexExpression) {
     RequestFlow flow = flows.get(createKey(kind, indexExpression));
-    if (flow != null && !flow.tryPassPrecheck()) {
-      throw createOverloadFailure(flow);
-    }
     RequestFlow pool = getPool(kind);
-    if (!pool.tryPassPrecheck()) {
-      throw createOverloadFailure(pool);
+    RequestFlow fullFlow = flow != null && !flow.tryPassPrecheck() ? flow : pool.tryPassPrecheck() ? null : pool;
+    if (fullFlow != null) {
+      pool.precheckRefusalCount.incrementAndGet();
+      throw createOverloadFailure(fullFlow);
     }
   }
 
@@ -110,15 +112,17 @@ public final class AdmissionController {
   public <T> void admitRequest(
       Request request, Callback<T> callback, BiConsumer<Permit, Callback<T>> action) {
     long nowNanos = scheduler.getNanos();
+    RequestFlow pool = getPool(request.kind);
+    pool.surgeDetector.recordArrivals(1 + pool.precheckRefusalCount.getAndSet(0), nowNanos);
     RequestFlow flow =
         flows.computeIfAbsent(
             createKey(request.kind, request.indexExpression),
-            key -> new RequestFlow(key, nowNanos));
+            key -> new RequestFlow(key, pool.surgeDetector, nowNanos));
     admitToFlow(
         flow,
         request,
         callback,
-        permit -> startRequest(flow, request, nowNanos, permit, callback, action));
+        permit -> startRequest(flow, request, permit, callback, action));
   }
 
   /** Passes a permit of {@code flow} to {@code start}, possibly inline, or fails the callback. */
@@ -129,7 +133,7 @@ public final class AdmissionController {
     if (flow.findFirstWaiter() == null
         && fitsCapacity
         && flow.hasFreePermit(request, nowNanos, stateSupplier.get())) {
-      start.accept(flow.acquirePermit(request.itemCount, nowNanos));
+      start.accept(flow.acquirePermit(request.itemCount, nowNanos, nowNanos));
     } else if (flow.isQueueFull()) {
       callback.onFailure(createOverloadFailure(flow));
     } else if ((!fitsCapacity && request.kind != RequestKind.IMPORT)
@@ -145,7 +149,7 @@ public final class AdmissionController {
           new Waiter(
               request,
               nowNanos,
-              () -> start.accept(flow.acquirePermit(request.itemCount, scheduler.getNanos())),
+              () -> start.accept(flow.acquirePermit(request.itemCount, nowNanos, scheduler.getNanos())),
               callback::onFailure));
     }
   }
@@ -176,7 +180,6 @@ public final class AdmissionController {
   private <T> void startRequest(
       RequestFlow flow,
       Request request,
-      long arrivalNanos,
       Permit permit,
       Callback<T> callback,
       BiConsumer<Permit, Callback<T>> action) {
@@ -189,7 +192,7 @@ public final class AdmissionController {
             });
     RequestFlow pool = getPool(request.kind);
     pool.recordArrival(flow, permit.startNanos);
-    long maxWaitNanos = Math.max(0, request.maxWaitNanos - (permit.startNanos - arrivalNanos));
+    long maxWaitNanos = Math.max(0, request.maxWaitNanos - (permit.startNanos - permit.arrivalNanos));
     admitToFlow(
         pool,
         new Request(request.kind, request.indexExpression, request.itemCount, 0, 0, maxWaitNanos),

@@ -57,6 +57,12 @@ final class OverloadDetector {
     }
   }
 
+  /** Starts an overload that a {@link Slowdown} has found. */
+  void startOverload(long nowNanos) {
+    overloaded = true;
+    overloadEndNanos = nowNanos + MAX_OVERLOAD_NANOS;
+  }
+
   /** Forgets the growth so far, unless it has already shown overload. */
   void forgetGrowth() {
     growing = false;

@@ -3,6 +3,7 @@ package wulan.coordinator.admission;
 /** An admitted request's means of reporting how long it was queued. Its loop only. */
 public final class Permit {
   private final boolean overloaded;
+  final long arrivalNanos;
   final long startNanos;
 
   /** The longest reported delay, or -1. A request without a report does not affect the limit. */
@@ -17,14 +18,15 @@ public final class Permit {
 
   private long earlierDelayNanos;
 
-  Permit(long startNanos, boolean overloaded) {
+  Permit(long arrivalNanos, long startNanos, boolean overloaded) {
+ this.arrivalNanos = arrivalNanos;
     this.startNanos = startNanos;
     this.overloaded = overloaded;
   }
 
   /** Returns a permit for work that is not admitted. Its reports have no effect. */
   public static Permit createUntracked() {
-    return new Permit(0, false);
+    return new Permit(0, 0, false);
   }
 
   /** Returns whether requests of this index and kind were being refused when this one started. */

@@ -59,6 +59,12 @@ final class RequestFlow {
   private static final int POOL_DELAY_FACTOR = 4;
 
   /**
+   * Under an overload without a surge, much of the delay can be the wait for a core. A target below
+   * that wait would lower the limit in every round, and the throughput with it.
+   */
+  private static final int SLOWDOWN_DELAY_FACTOR = 4;
+
+  /**
    * The pools of all nodes together always run this many requests, and each at least one. A delay
    * with fewer comes from expensive requests, which their own indices' limits hold back.
    */
@@ -66,6 +72,9 @@ final class RequestFlow {
 
   /** The limit is removed when no request has reached it for this long. */
   private static final long LIMIT_EXPIRY_NANOS = Nanos.ofSeconds(1);
+
+  /** A slowdown ends when no request has been delayed for this long. */
+  private static final long SLOWDOWN_EXPIRY_NANOS = Nanos.ofSeconds(3);
 
   /**
    * A request that runs this long, and this many mean latencies, waits for an unavailable shard.
@@ -78,6 +87,12 @@ final class RequestFlow {
   private static final double ITEM_COUNT_SMOOTHING_FACTOR = 0.1;
 
   final Key key;
+
+  /** Shared by the flows of one kind, because a flow exists only while it has requests. */
+  final SurgeDetector surgeDetector;
+
+  /** In a pool, the refusals that {@link #surgeDetector} has not yet counted. Thread-safe. */
+  final AtomicInteger precheckRefusalCount = new AtomicInteger();
 
   /** The sum of {@link AdmissionController.Request#waitingWeight} over the waiters. */
   long waitingWeight;
@@ -105,7 +120,11 @@ final class RequestFlow {
   /** A limit below 1 leaves a pause after each request, which ends at this time. */
   private long pauseEndNanos;
 
-  RequestFlow(Key key, long nowNanos) {
+  private @Nullable Slowdown slowdown;
+  private boolean isOverloadedBySlowdown;
+
+  RequestFlow(Key key, SurgeDetector surgeDetector, long nowNanos) {
+    this.surgeDetector = surgeDetector;
     this.key = key;
     limit = new ConcurrencyLimit(nowNanos);
   }
@@ -116,6 +135,11 @@ final class RequestFlow {
 
   /** Tells a pool that a request of {@code flow} arrives. */
   void recordArrival(RequestFlow flow, long nowNanos) {
+    if (flow.slowdown != null && slowdown == null && !isOverloaded()) {
+      // Its own limit would hold this node back against those whose pools have none.
+      slowdown = new Slowdown(nowNanos);
+      limitReachedNanos = nowNanos;
+    }
     if (flow.runningCount > ConcurrencyLimit.MAX_UNLIMITED_COUNT
         && 2 * flow.runningCount > runningCount + waiters.size()) {
       dominatedUntilNanos = nowNanos + DELAY_MEMORY_NANOS;
@@ -124,7 +148,7 @@ final class RequestFlow {
 
   /** Returns whether {@link #updateLimit} and the waiters need a timer. */
   boolean isCongested() {
-    return limit.isLimited() || !waiters.isEmpty();
+    return limit.isLimited() || !waiters.isEmpty() || slowdown != null;
   }
 
   boolean isUnused() {
@@ -147,7 +171,9 @@ final class RequestFlow {
 
   /** Returns whether the limit lets {@code request} start. */
   boolean hasFreePermit(AdmissionController.Request request, long nowNanos, ClusterState state) {
-    if (!limit.isLimited()) {
+    if (slowdown != null) {
+      return countedPermits.size() < (key.isPool() ? 2 : 1) * Slowdown.computeLimit(Math.max(1, state.nodes().size()), meanItemCount);
+    } else if (!limit.isLimited()) {
       return key.isPool()
           || startWindow.admitsRequest(request, countedPermits.size(), meanItemCount, nowNanos)
           || key.kind.getMaxWaitNanos(state) < 0;
@@ -189,8 +215,8 @@ final class RequestFlow {
     publishOpenSlots();
   }
 
-  Permit acquirePermit(int itemCount, long nowNanos) {
-    Permit permit = new Permit(nowNanos, isOverloaded());
+  Permit acquirePermit(int itemCount, long arrivalNanos, long nowNanos) {
+    Permit permit = new Permit(arrivalNanos, nowNanos, isOverloaded());
     countedPermits.add(permit);
     runningCount++;
     meanItemCount +=
@@ -203,9 +229,15 @@ final class RequestFlow {
   void releasePermit(Permit permit, long nowNanos, ClusterState state, boolean toleratesGrowth) {
     runningCount--;
     countedPermits.remove(permit);
+    if (key.isPool() && !permit.rejected) {
+      surgeDetector.recordCompletion(permit.delayNanos > key.kind.getTargetDelayNanos(state) / 8, nowNanos);
+    }
     long targetDelayNanos = getTargetDelayNanos(state);
     if (permit.rejected || permit.delayNanos > targetDelayNanos) {
       delayMemoryEndNanos = nowNanos + DELAY_MEMORY_NANOS;
+      if (slowdown != null) {
+        limitReachedNanos = nowNanos;
+      }
     } else if (!limit.isLimited() && !waiters.isEmpty()) {
       startWindow.recordUndelayedResponse();
     }
@@ -217,6 +249,9 @@ final class RequestFlow {
             latencyNanos, permit.delayNanos, ignoresDelay ? Long.MAX_VALUE : targetDelayNanos);
       } else if (!ignoresDelay) {
         limit.recordRejected();
+      }
+      if (slowdown != null && !permit.rejected) {
+        slowdown.recordResponse(permit.arrivalNanos, permit.startNanos - permit.arrivalNanos + permit.delayNanos, !waiters.isEmpty());
       }
       if (limit.isRoundOver(nowNanos)) {
         finishRound(nowNanos, state, toleratesGrowth);
@@ -234,6 +269,10 @@ final class RequestFlow {
         || (waiters.isEmpty() && nowNanos - limitReachedNanos > LIMIT_EXPIRY_NANOS)) {
       limit.removeLimit();
       detector.endOverload();
+      isOverloadedBySlowdown = false;
+      if (slowdown != null && (key.kind.getMaxWaitNanos(state) < 0 || nowNanos - limitReachedNanos > SLOWDOWN_EXPIRY_NANOS)) {
+        slowdown = null;
+      }
     }
     publishOpenSlots();
   }
@@ -244,10 +283,8 @@ final class RequestFlow {
   }
 
   private long getTargetDelayNanos(ClusterState state) {
-    long nanos = key.kind.getTargetDelayNanos(state);
-    return key.isPool() && nanos < Long.MAX_VALUE / POOL_DELAY_FACTOR
-        ? POOL_DELAY_FACTOR * nanos
-        : nanos;
+    int factor = key.isPool() ? POOL_DELAY_FACTOR : isOverloadedBySlowdown ? SLOWDOWN_DELAY_FACTOR : 1;
+    return factor * Math.min(key.kind.getTargetDelayNanos(state), Long.MAX_VALUE / factor);
   }
 
   /** Returns the headroom of all nodes together, in requests. */
@@ -265,21 +302,41 @@ final class RequestFlow {
     if (waiters.isEmpty()) {
       startWindow.recordRoundWithoutWaiters(countedPermits.size());
     }
-    if (!limit.isLimited()) {
+    if (!limit.isLimited() && slowdown == null) {
       limitReachedNanos = nowNanos;
     }
     uncountBlockedPermits(nowNanos);
     limit.finishRound(nowNanos, countedPermits.size(), getTargetDelayNanos(state), headroom);
     if (toleratesGrowth) {
       detector.forgetGrowth();
+    } else if (slowdown != null) {
+      if (limit.isLimited() && slowdown.isOverload(surgeDetector.isSurge(nowNanos))) {
+        slowdown = null;
+        detector.startOverload(nowNanos);
+      }
     } else if (limit.isLimited() && !waiters.isEmpty()) {
-      int backlog = runningCount + waiters.size();
-      detector.recordRound(
-          nowNanos,
-          backlog,
-          backlog > key.kind.getToleratedCount(nodeCount)
-              && nowNanos - waiters.getFirst().arrivalNanos > key.kind.getMaxWaitNanos(state));
+      recordBacklog(nowNanos, state, nodeCount);
     }
+    isOverloadedBySlowdown = isOverloaded() && mayTolerateBacklog(nowNanos);
+  }
+
+  private void recordBacklog(long nowNanos, ClusterState state, int nodeCount) {
+    boolean wasOverloaded = isOverloaded();
+    int backlog = runningCount + waiters.size();
+    detector.recordRound(
+        nowNanos,
+        backlog,
+        backlog > key.kind.getToleratedCount(nodeCount)
+            && nowNanos - waiters.getFirst().arrivalNanos > key.kind.getMaxWaitNanos(state));
+    if (isOverloaded() && !wasOverloaded && mayTolerateBacklog(nowNanos)) {
+      detector.endOverload();
+      slowdown = new Slowdown(nowNanos);
+    }
+  }
+
+  /** Imports always keep their limit, which protects the other writes. */
+  private boolean mayTolerateBacklog(long nowNanos) {
+    return key.kind != RequestKind.IMPORT && !surgeDetector.isSurge(nowNanos);
   }
 
   /** While responses report delays, an old request is more likely queued than blocked. */

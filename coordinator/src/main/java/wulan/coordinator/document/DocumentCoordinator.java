@@ -79,7 +79,7 @@ public final class DocumentCoordinator {
     this.clusterView = clusterView;
     admission =
         new AdmissionController(
-            lane.scheduler(), clusterView::getState, maxInFlightBytes, SHARE_FACTOR);
+            lane, clusterView::getState, maxInFlightBytes, SHARE_FACTOR);
     newIndexGate = new NewIndexGate(lane.scheduler(), clusterView, masterClient);
     context =
         new DispatchContext(

@@ -1,5 +1,7 @@
 package wulan.coordinator.search;
 
+import wulan.coordinator.search.admission.SearchDelegation;
+import wulan.coordinator.search.admission.StarvationDetector;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -97,6 +99,8 @@ public final class SearchCoordinator {
   private final TargetCache targetCache;
   private final SearchServices services;
   private final AdmissionController admission;
+  private final StarvationDetector starvationDetector;
+  private final SearchDelegation delegation;
   private final SearchContexts contexts;
   private final PageDeliveries deliveries;
   private final SlowQueryLog slowQueryLog;
@@ -140,7 +144,9 @@ public final class SearchCoordinator {
     this.slowQueryLog = new SlowQueryLog(lane.scheduler());
     this.admission =
         new AdmissionController(
-            lane.scheduler(), clusterView::getState, MAX_RUNNING_COUNT, SHARE_FACTOR);
+            lane, clusterView::getState, MAX_RUNNING_COUNT, SHARE_FACTOR);
+    this.starvationDetector = new StarvationDetector(lane, clusterView, runtime.getIdentity().address());
+    this.delegation = new SearchDelegation(services, starvationDetector, (request, isAbandoned, callback) -> bindToSearchLoop().coordinateSearch(request, isAbandoned, callback));
   }
 
   private SearchCoordinator(SearchCoordinator original) {
@@ -151,6 +157,8 @@ public final class SearchCoordinator {
     targetCache = original.targetCache;
     services = original.services;
     admission = original.admission;
+    starvationDetector = original.starvationDetector;
+    delegation = original.delegation;
     contexts = original.contexts;
     deliveries = original.deliveries;
     slowQueryLog = original.slowQueryLog;
@@ -188,9 +196,16 @@ public final class SearchCoordinator {
         : null;
   }
 
+  /** As {@link StarvationDetector#shouldShedClients}. */
+  public boolean shouldShedClients() {
+    return starvationDetector.shouldShedClients();
+  }
+
   /** Throws a 429 if a search of {@code indexExpression} is not worth parsing now. */
   public void precheckSearch(String indexExpression) {
-    admission.precheckRequest(RequestKind.SEARCH, indexExpression);
+    if (!starvationDetector.isStarved()) {
+      admission.precheckRequest(RequestKind.SEARCH, indexExpression);
+    }
   }
 
   public void executeSearch(SearchRequest request, Callback<SearchResponse> callback) {
@@ -199,6 +214,15 @@ public final class SearchCoordinator {
 
   /** Cancels the search once {@code isAbandoned} holds, which must be thread-safe. */
   public void executeSearch(
+      SearchRequest request, BooleanSupplier isAbandoned, Callback<SearchResponse> callback) {
+    if (delegation.shouldDelegate(request)) {
+      lane.scheduler().executeTask(() -> delegation.delegateSearch(request, isAbandoned, bindCallback(callback)));
+    } else {
+      coordinateSearch(request, isAbandoned, callback);
+    }
+  }
+
+  private void coordinateSearch(
       SearchRequest request, BooleanSupplier isAbandoned, Callback<SearchResponse> callback) {
     startSearch(
         request,

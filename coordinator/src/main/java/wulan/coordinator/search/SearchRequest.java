@@ -66,6 +66,10 @@ public record SearchRequest(
         allowTimeout);
   }
 
+  public SearchRequest withTimeout(long newTimeoutNanos) {
+    return new SearchRequest(scope, body, newTimeoutNanos, allowPartialResults, useGlobalStatistics, source, caller, allowTimeout);
+  }
+
   public SearchRequest withBody(SearchBody newBody) {
     return new SearchRequest(
         scope,

@@ -172,6 +172,52 @@ class AdmissionControllerTest {
     assertThat(model.listLatencies("listings", 25, 30).getLast()).isLessThan(Nanos.ofMillis(100));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    // nodes, kind, items, capacity per second, factor of the service time, seconds
+    "4, SEARCH, 8, 3000, 2, 1",
+    "4, SEARCH, 8, 3000, 4, 2",
+    "4, WRITE, 50, 200, 3, 2",
+    "400, SEARCH, 8, 8000, 2, 2"
+  })
+  void refusesNothingInAShortSlowdownAtHighUtilization(
+      int nodeCount, RequestKind kind, int itemCount, int capacity, int factor, int seconds) {
+    QueueModel model = new QueueModel(nodeCount, kind, itemCount, capacity);
+    model.sendOpenLoop("listings", 0.85 * capacity, 0, 25);
+    model.slowDownThreads(factor, 5, 5 + seconds);
+    model.simulation.runFor(Nanos.ofSeconds(40));
+
+    assertThat(model.listLatencies("listings", 0, 25)).filteredOn(latency -> latency == REFUSED).hasSize(0);
+    assertThat(model.listLatencies("listings", 23, 25).getLast()).isLessThan(Nanos.ofMillis(300));
+  }
+
+  @Test
+  void boundsTheDelayOfALastingSlowdown() {
+    QueueModel model = new QueueModel(4, RequestKind.SEARCH, 8, 2000);
+    model.sendOpenLoop("listings", 1700, 0, 24);
+    model.slowDownThreads(2, 5, 20);
+    model.simulation.runFor(Nanos.ofSeconds(40));
+
+    List<Long> served = new ArrayList<>(model.listLatencies("listings", 12, 20));
+    assertThat(served.removeIf(latency -> latency == REFUSED)).isTrue();
+    assertThat(served).hasSizeGreaterThan((int) (0.95 * 1000 * 8));
+    assertThat(getPercentile(served, 99)).isLessThan(Nanos.ofMillis(400));
+    assertThat(model.listLatencies("listings", 21, 24)).doesNotContain(REFUSED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 1500", "40, 1500", "400, 6000"})
+  void refusesNothingBecauseOfADelayThatTheRequestsDoNotCause(int nodeCount, int rate) {
+    QueueModel model = new QueueModel(nodeCount, RequestKind.SEARCH, 8, 2 * rate);
+    model.sendOpenLoop("listings", rate, 0, 30);
+    model.simulation.runFor(Nanos.ofSeconds(5));
+    model.wakeUpNanos = Nanos.ofMillis(100);
+    model.simulation.runFor(Nanos.ofSeconds(40));
+
+    assertThat(model.listLatencies("listings", 0, 30)).filteredOn(latency -> latency == REFUSED).hasSize(0);
+    assertThat(getPercentile(model.listLatencies("listings", 10, 30), 99)).isLessThan(Nanos.ofMillis(300));
+  }
+
   @Test
   void refusesNoWriteDirectlyAfterAFailover() {
     QueueModel model = new QueueModel(1, RequestKind.WRITE, 50, 500);
@@ -225,7 +271,7 @@ class AdmissionControllerTest {
   void requestsThatNeverCompleteLeaveCapacityToOtherIndices() {
     AdmissionController controller =
         new AdmissionController(
-            new Simulation(1).addMachine("node").startProcess().getLane(Lane.Kind.DATA).scheduler(),
+            new Simulation(1).addMachine("node").startProcess().getLane(Lane.Kind.DATA),
             () -> ClusterState.EMPTY,
             1000,
             3);

@@ -2,6 +2,7 @@ package wulan.coordinator.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import wulan.runtime.task.LoopLagMeter;
 import org.junit.jupiter.api.Test;
 import wulan.runtime.Nanos;
 import wulan.runtime.network.Lane;

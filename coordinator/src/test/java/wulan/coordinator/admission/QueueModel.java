@@ -37,8 +37,11 @@ final class QueueModel {
   /** The time that a request takes after its thread has finished, as for an fsync. */
   long commitNanos;
 
-  private final Scheduler scheduler =
-      simulation.addMachine("node").startProcess().getLane(Lane.Kind.DATA).scheduler();
+  /** A delay of every request that occupies no thread, as the wait for a core does. */
+  long wakeUpNanos;
+
+  private final Lane lane = simulation.addMachine("node").startProcess().getLane(Lane.Kind.DATA);
+  private final Scheduler scheduler = lane.scheduler();
   private final SplittableRandom random = new SplittableRandom(1);
   private final Deque<Runnable> queue = new ArrayDeque<>();
   private final List<Sample> admissionWaits = new ArrayList<>();
@@ -48,6 +51,7 @@ final class QueueModel {
   private ClusterState state = ClusterState.EMPTY;
   private int busyThreadCount;
   private boolean paused;
+  private double serviceFactor = 1;
 
   QueueModel(int nodeCount, RequestKind kind, int itemCount, int capacityPerSecond) {
     this.kind = kind;
@@ -59,7 +63,7 @@ final class QueueModel {
       applyChange(
           new StateChange.PutNode(
               new NodeInfo(identity, "node-" + nodeIndex, address, "", false, true, true, false)));
-      controllers.add(new AdmissionController(scheduler, () -> state, 1 << 30, 3));
+      controllers.add(new AdmissionController(lane, () -> state, 1 << 30, 3));
     }
   }
 
@@ -104,6 +108,12 @@ final class QueueModel {
           paused = false;
           startTasks();
         });
+  }
+
+  /** Multiplies the service time by {@code factor} in the given virtual seconds. */
+  void slowDownThreads(double factor, int startSecond, int endSecond) {
+    scheduler.scheduleTask(Nanos.ofSeconds(startSecond), () -> serviceFactor = factor);
+    scheduler.scheduleTask(Nanos.ofSeconds(endSecond), () -> serviceFactor = 1);
   }
 
   /** Returns the sorted latencies of the requests that started in the given virtual seconds. */
@@ -153,13 +163,13 @@ final class QueueModel {
     long enqueueNanos = simulation.getNanos();
     queue.add(
         () -> {
-          permit.recordDelay(simulation.getNanos() - enqueueNanos);
+          permit.recordDelay(simulation.getNanos() - enqueueNanos + wakeUpNanos);
           scheduler.scheduleTask(
-              (long) (serviceNanos * random.nextDouble(0.5, 1.5)),
+              (long) (serviceNanos * serviceFactor * random.nextDouble(0.5, 1.5)),
               () -> {
                 busyThreadCount--;
                 startTasks();
-                scheduler.scheduleTask(commitNanos, () -> callback.onSuccess(Unit.INSTANCE));
+                scheduler.scheduleTask(commitNanos + wakeUpNanos, () -> callback.onSuccess(Unit.INSTANCE));
               });
         });
     startTasks();

@@ -145,7 +145,7 @@ public final class ShardRequestHandlers {
         outcomes -> {
           call.responseBudget
               .closeAfterReply(context.dataLane, sender.address(), reply)
-              .onSuccess(new WriteResponse(outcomes, call.latestRequestTime, call.queueNanos));
+              .onSuccess(new WriteResponse(outcomes, call.latestRequestTime, addLoopLag(sender, call.queueNanos)));
         });
   }
 
@@ -209,7 +209,14 @@ public final class ShardRequestHandlers {
         outcomes ->
             budget
                 .closeAfterReply(context.dataLane, sender.address(), reply)
-                .onSuccess(new GetResponse(outcomes, queueNanos.get())));
+                .onSuccess(new GetResponse(outcomes, addLoopLag(sender, queueNanos.get()))));
+  }
+
+  /** Adds the wait in the socket. A coordinator adds the lag of its own loop itself. */
+  private long addLoopLag(NodeIdentity sender, long queueNanos) {
+    return sender.bootId() == context.identity.bootId()
+        ? queueNanos
+        : queueNanos + context.dataLane.lagMeter().sampleLagNanos();
   }
 
   private void handleScan(NodeIdentity sender, ScanRequest request, Callback<ScanResponse> reply) {

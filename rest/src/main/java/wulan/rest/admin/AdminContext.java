@@ -39,13 +39,15 @@ import wulan.state.node.NodeInfo;
  * What the administrative handlers use of their node. Methods that take a request parse it.
  *
  * @param hasReturningShard whether a copy is searched slowly until it returns to its shared index
+ * @param isStarved whether this node has lately been much shorter of CPU time than the others
  */
 public record AdminContext(
     NodeRuntime runtime,
     ClusterView clusterView,
     MasterClient masterClient,
     Supplier<ClusterStats> clusterStats,
-    BooleanSupplier hasReturningShard) {
+    BooleanSupplier hasReturningShard,
+ BooleanSupplier isStarved) {
 
   private static final long DEFAULT_TIMEOUT_NANOS = Nanos.ofSeconds(30);
 
@@ -122,7 +124,7 @@ public record AdminContext(
         clusterView,
         masterClient.bindCredential(request.getAuthorizer().findCredentialId()),
         clusterStats,
-        hasReturningShard);
+        hasReturningShard, isStarved);
   }
 
   public Lane getLane() {

@@ -7,6 +7,8 @@ package wulan.runtime.codec;
 public enum Feature {
   /** A node tells the caller of a search how much heap the search has allocated. */
   HEAP_USAGE_REPORTS(5),
+  /** A node that is short of CPU time lets other nodes coordinate its searches. */
+  SEARCH_DELEGATION(5),
   /** Raft entries, state snapshots and master requests hold a repeated JSON value once. */
   SHARED_VALUES(3),
 

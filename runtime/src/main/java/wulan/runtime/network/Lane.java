@@ -1,10 +1,11 @@
 package wulan.runtime.network;
 
+import wulan.runtime.task.LoopLagMeter;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.task.Scheduler;
 
 /** One class of traffic: an event loop and its own connections to the same lane of other nodes. */
-public record Lane(Scheduler scheduler, Network network, Rpc rpc) {
+public record Lane(Scheduler scheduler, Network network, Rpc rpc, LoopLagMeter lagMeter) {
   /** The lanes of a node. */
   public enum Kind {
     /** Votes, Raft appends, heartbeats and leases. */
@@ -20,6 +21,6 @@ public record Lane(Scheduler scheduler, Network network, Rpc rpc) {
   }
 
   public Lane(Scheduler scheduler, Network network, NodeIdentity identity) {
-    this(scheduler, network, new Rpc(network, scheduler, identity.bootId()));
+    this(scheduler, network, new Rpc(network, scheduler, identity.bootId()), new LoopLagMeter(scheduler));
   }
 }

@@ -1,5 +1,6 @@
 package wulan.coordinator.search.admission;
 
+import wulan.coordinator.admission.SurgeDetector;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -34,6 +35,9 @@ public final class SearchQueue {
 
   /** The wait that is accepted once it has been exceeded for longer than a burst. */
   private static final long MAX_LASTING_WAIT_NANOS = Nanos.ofMillis(100);
+
+  /** Without a {@linkplain SurgeDetector surge}, a backlog is accepted for this long. */
+  private static final long MAX_SLOWDOWN_NANOS = Nanos.ofSeconds(3);
 
   /** A long task leaves the pool's fixed threads, so it counts as no more than this. */
   private static final long MAX_COUNTED_RUN_NANOS = Nanos.ofMillis(20);
@@ -86,6 +90,7 @@ public final class SearchQueue {
   private final PriorityExecutor executor;
   private final Map<IndexUuid, IndexQueue> queuesByIndex = new HashMap<>();
   private final long[] meanRunNanosByShape = new long[1 << SHAPE_SLOT_BITS];
+  private final SurgeDetector surgeDetector;
   private int length;
 
   /** Until when the node counts as busy, because a search has arrived while another one ran. */
@@ -94,6 +99,7 @@ public final class SearchQueue {
   public SearchQueue(Scheduler scheduler, PriorityExecutor executor) {
     this.scheduler = scheduler;
     this.executor = executor;
+    surgeDetector = new SurgeDetector(scheduler.getNanos());
   }
 
   /** Returns the number of queued and running tasks. */
@@ -106,6 +112,7 @@ public final class SearchQueue {
     IndexQueue queue = getQueue(index);
     queue.dropStartedEntries();
     long nowNanos = scheduler.getNanos();
+    surgeDetector.recordArrivals(1, nowNanos);
     Entry oldest = queue.waitingEntries.peek();
     long waitNanos = oldest == null ? 0 : nowNanos - oldest.enqueueNanos;
     if (waitNanos <= MAX_LASTING_WAIT_NANOS / 2) {
@@ -124,10 +131,14 @@ public final class SearchQueue {
     boolean isLongWaitLasting =
         queue.longWaitSeenNanos >= 0 && nowNanos - queue.longWaitSeenNanos > MAX_BURST_WAIT_NANOS;
     int waitingCount = queue.waitingEntries.size();
+    boolean isBacklogged =
+        (waitingCount >= BURST_CAPACITY && waitNanos > maxWaitNanos)
+            || (waitingCount >= GUARANTEED_CAPACITY && isLongWaitLasting);
     if (length >= CAPACITY
         || waitingCount >= CAPACITY / 2
-        || (waitingCount >= BURST_CAPACITY && waitNanos > maxWaitNanos)
-        || (waitingCount >= GUARANTEED_CAPACITY && isLongWaitLasting)) {
+        || (isBacklogged
+            && (surgeDetector.isSurge(nowNanos)
+                || nowNanos - queue.shortWaitSeenNanos > MAX_SLOWDOWN_NANOS))) {
       throw WulanException.createRejection(
           "the search queue is full: it holds "
               + length
@@ -159,6 +170,7 @@ public final class SearchQueue {
   /** Records the time that a search of {@code index} has run, summed over its tasks. */
   public synchronized void recordRunTime(IndexUuid index, int shapeHash, long runNanos) {
     IndexQueue queue = getQueue(index);
+    surgeDetector.recordCompletion(queue.waitingEntries.size() >= BURST_CAPACITY, scheduler.getNanos());
     long countedNanos = Math.min(runNanos, MAX_COUNTED_RUN_NANOS);
     queue.meanRunNanos += (countedNanos - queue.meanRunNanos) / 8;
     int slot = findShapeSlot(index, shapeHash);

@@ -83,6 +83,22 @@ class SearchQueueTest {
   }
 
   @Test
+  void refusesTheUsualRateOfSearchesOnlyIfItsBacklogLasts() {
+    for (int i = 0; i < 600; i++) {
+      queue.recordRunTime(BUSY_INDEX, 1, Nanos.ofMillis(1));
+      simulation.runFor(Nanos.ofMillis(5));
+    }
+    for (int i = 0; i < 600; i++) {
+      submitSearch(BUSY_INDEX);
+      simulation.runFor(Nanos.ofMillis(5));
+    }
+    simulation.runFor(Nanos.ofMillis(100));
+
+    assertThatThrownBy(() -> submitSearch(BUSY_INDEX))
+        .hasMessageContaining("600 wait for this index");
+  }
+
+  @Test
   void splitsOnlySearchesOfAnExpensiveShape() {
     for (int i = 0; i < 20; i++) {
       queue.recordRunTime(BUSY_INDEX, 1, Nanos.ofMillis(5));
