@@ -209,7 +209,7 @@ public final class AdmissionController {
 
   private void finishRequest(RequestFlow flow, Permit permit) {
     if (permit.delayNanos >= 0) {
-      permit.delayNanos += loopLag.sampleLagNanos();
+      permit.delayNanos += loopLag.sampleBacklogNanos();
     }
     long nowNanos = scheduler.getNanos();
     flow.releasePermit(permit, nowNanos, stateSupplier.get(), nowNanos < graceEndNanos);

@@ -175,7 +175,7 @@ final class RequestFlow {
       return countedPermits.size() < (key.isPool() ? 2 : 1) * Slowdown.computeLimit(Math.max(1, state.nodes().size()), meanItemCount);
     } else if (!limit.isLimited()) {
       return key.isPool()
-          || startWindow.admitsRequest(request, countedPermits.size(), meanItemCount, nowNanos)
+          || startWindow.admitsRequest(request, countedPermits.size(), meanItemCount, nowNanos < delayMemoryEndNanos, nowNanos)
           || key.kind.getMaxWaitNanos(state) < 0;
     } else if (key.isPool()
         && countedPermits.size()
@@ -314,7 +314,7 @@ final class RequestFlow {
         slowdown = null;
         detector.startOverload(nowNanos);
       }
-    } else if (limit.isLimited() && !waiters.isEmpty()) {
+    } else if (!waiters.isEmpty()) {
       recordBacklog(nowNanos, state, nodeCount);
     }
     isOverloadedBySlowdown = isOverloaded() && mayTolerateBacklog(nowNanos);
@@ -326,7 +326,7 @@ final class RequestFlow {
     detector.recordRound(
         nowNanos,
         backlog,
-        backlog > key.kind.getToleratedCount(nodeCount)
+        limit.isLimited() && backlog > key.kind.getToleratedCount(nodeCount)
             && nowNanos - waiters.getFirst().arrivalNanos > key.kind.getMaxWaitNanos(state));
     if (isOverloaded() && !wasOverloaded && mayTolerateBacklog(nowNanos)) {
       detector.endOverload();

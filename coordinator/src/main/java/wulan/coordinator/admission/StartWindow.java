@@ -9,7 +9,7 @@ import wulan.runtime.Nanos;
  *
  * <p>While requests wait for it, the window grows by one with each response that was not delayed,
  * so it doubles in each round trip. Except for searches, which avoid a silent node, it also grows
- * with time: requests for a frozen node get no response.
+ * with time unless responses are delayed: requests for a frozen node get no response.
  */
 final class StartWindow {
   private static final double INITIAL_ITEM_COUNT = 512;
@@ -30,11 +30,11 @@ final class StartWindow {
 
   /** Returns whether {@code request} may start beside {@code runningCount} others. */
   boolean admitsRequest(
-      AdmissionController.Request request, int runningCount, double meanItemCount, long nowNanos) {
+      AdmissionController.Request request, int runningCount, double meanItemCount, boolean isDelayed, long nowNanos) {
     double initialSize =
         Math.max(MIN_REQUEST_COUNT, INITIAL_ITEM_COUNT / Math.max(1, meanItemCount));
     double size = initialSize + growth;
-    if (request.kind() != RequestKind.SEARCH && 2 * runningCount >= size) {
+    if (request.kind() != RequestKind.SEARCH && !isDelayed && 2 * runningCount >= size) {
       growth += size * Math.min(1, (double) (nowNanos - updateNanos) / GROWTH_NANOS);
     }
     updateNanos = nowNanos;

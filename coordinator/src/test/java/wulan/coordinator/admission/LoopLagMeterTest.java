@@ -2,6 +2,9 @@ package wulan.coordinator.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.ArrayList;
+import wulan.runtime.task.Scheduler;
 import wulan.runtime.task.LoopLagMeter;
 import org.junit.jupiter.api.Test;
 import wulan.runtime.Nanos;
@@ -12,21 +15,37 @@ import wulan.simulation.Simulation;
 class LoopLagMeterTest {
   private final Simulation simulation = new Simulation(1);
   private final SimulatedMachine machine = simulation.addMachine("node");
-  private final LoopLagMeter meter =
-      new LoopLagMeter(machine.startProcess().getLane(Lane.Kind.DATA).scheduler());
+  private final Scheduler scheduler = machine.startProcess().getLane(Lane.Kind.DATA).scheduler();
+  private final LoopLagMeter meter = new LoopLagMeter(scheduler);
 
   @Test
   void reportsRepeatedLatenessButNoSinglePause() {
-    meter.sampleLagNanos();
-    stallLoop();
-    assertThat(meter.sampleLagNanos()).isZero();
-    stallLoop();
-    assertThat(meter.sampleLagNanos()).isGreaterThan(Nanos.ofMillis(150));
+    meter.sampleBacklogNanos();
+    stallLoop(1000);
+    assertThat(meter.sampleBacklogNanos()).isZero();
+    stallLoop(1000);
+    assertThat(meter.sampleBacklogNanos()).isGreaterThan(Nanos.ofMillis(150));
     simulation.runFor(Nanos.ofMillis(50));
-    assertThat(meter.sampleLagNanos()).isLessThan(Nanos.ofMillis(5));
+    assertThat(meter.sampleBacklogNanos()).isLessThan(Nanos.ofMillis(5));
   }
 
-  private void stallLoop() {
+  @Test
+  void reportsNoWaitForACoreAsBacklog() {
+    List<Long> lags = new ArrayList<>();
+    meter.setListener(lags::add);
+    for (int count = 0; count < 3; count++) {
+      meter.sampleBacklogNanos();
+      stallLoop(3);
+    }
+
+    assertThat(meter.sampleBacklogNanos()).isLessThan(Nanos.ofMillis(5));
+    assertThat(lags).hasSize(3).allMatch(lag -> lag > Nanos.ofMillis(150));
+  }
+
+  private void stallLoop(int taskCount) {
+    for (int count = 0; count < taskCount; count++) {
+      scheduler.scheduleTask(1, () -> {});
+    }
     machine.setLoopStalled(Lane.Kind.DATA, true);
     simulation.runFor(Nanos.ofMillis(200));
     machine.setLoopStalled(Lane.Kind.DATA, false);

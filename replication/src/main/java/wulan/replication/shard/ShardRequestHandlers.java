@@ -216,7 +216,7 @@ public final class ShardRequestHandlers {
   private long addLoopLag(NodeIdentity sender, long queueNanos) {
     return sender.bootId() == context.identity.bootId()
         ? queueNanos
-        : queueNanos + context.dataLane.lagMeter().sampleLagNanos();
+        : queueNanos + context.dataLane.lagMeter().sampleBacklogNanos();
   }
 
   private void handleScan(NodeIdentity sender, ScanRequest request, Callback<ScanResponse> reply) {

@@ -14,42 +14,50 @@ public final class LoopLagMeter {
   /** An older measurement belongs to traffic that has ended. */
   private static final long MAX_AGE_NANOS = Nanos.ofSeconds(1);
 
+  /** An upper estimate of the CPU time of one task or message. */
+  private static final long MAX_TASK_NANOS = 250_000;
+
   private final Scheduler scheduler;
   private LongConsumer listener = _ -> {};
   private boolean probeScheduled;
-  private long lagNanos;
-  private long previousLagNanos;
+  private long backlogNanos;
+  private long previousBacklogNanos;
   private long measuredNanos;
 
   public LoopLagMeter(Scheduler scheduler) {
     this.scheduler = scheduler;
   }
 
-  /** Passes each measurement to {@code newListener}, which replaces the previous listener. */
+  /** Passes each lag to {@code newListener}, which replaces the previous listener. */
   public void setListener(LongConsumer newListener) {
     listener = newListener;
   }
 
   /**
-   * Returns the smaller of the last two measurements, which ignores a pause, and starts the next.
+   * Returns the part of the lag that the loop's own work can explain, and starts the next
+   * measurement. The rest is the wait for a core, which fewer requests would not shorten. The value
+   * is the smaller of the last two, which ignores a pause.
    */
-  public long sampleLagNanos() {
+  public long sampleBacklogNanos() {
     if (!probeScheduled) {
       probeScheduled = true;
       long nowNanos = scheduler.getNanos();
       if (nowNanos - measuredNanos > MAX_AGE_NANOS) {
-        lagNanos = 0;
+        backlogNanos = 0;
       }
-      scheduler.scheduleTask(PROBE_NANOS, () -> finishProbe(nowNanos + PROBE_NANOS));
+      long taskCount = scheduler.getStartedTaskCount();
+      scheduler.scheduleTask(PROBE_NANOS, () -> finishProbe(nowNanos + PROBE_NANOS, taskCount));
     }
-    return Math.min(lagNanos, previousLagNanos);
+    return Math.min(backlogNanos, previousBacklogNanos);
   }
 
-  private void finishProbe(long dueNanos) {
+  private void finishProbe(long dueNanos, long startTaskCount) {
     probeScheduled = false;
     measuredNanos = scheduler.getNanos();
-    previousLagNanos = lagNanos;
-    lagNanos = Math.max(0, measuredNanos - dueNanos);
+    previousBacklogNanos = backlogNanos;
+    long lagNanos = Math.max(0, measuredNanos - dueNanos);
+    double workNanos = (double) (scheduler.getStartedTaskCount() - startTaskCount) * MAX_TASK_NANOS;
+    backlogNanos = (long) (lagNanos * Math.min(1, workNanos / (PROBE_NANOS + lagNanos)));
     listener.accept(lagNanos);
   }
 }

@@ -107,6 +107,14 @@ public final class SearchQueue {
     return length;
   }
 
+  /**
+   * Returns the longest wait that the queued and running tasks can cause for a new one. Beyond it,
+   * the task waits for a core, and fewer searches would only leave the pool without work.
+   */
+  public long computeMaxBacklogNanos() {
+    return getLength() * MAX_COUNTED_RUN_NANOS / 2;
+  }
+
   /** Throws a 429 if no further search of {@code index} should be queued. */
   public synchronized void checkCapacity(IndexUuid index) {
     IndexQueue queue = getQueue(index);

@@ -80,7 +80,7 @@ public final class StarvationDetector {
         .registerHandler(
             ReadLoopLag.class,
             (_, _, reply) -> {
-              lane.lagMeter().sampleLagNanos();
+              lane.lagMeter().sampleBacklogNanos();
               if (clusterView.hasLease()) {
                 reply.onSuccess(new LoopLag(getReportedLagNanos()));
               } else {
@@ -101,7 +101,7 @@ public final class StarvationDetector {
    * gets only writes would lack. Thread-safe.
    */
   public boolean shouldShedClients() {
-    scheduler.executeTask(lane.lagMeter()::sampleLagNanos);
+    scheduler.executeTask(lane.lagMeter()::sampleBacklogNanos);
     long sinceNanos = starvedSinceNanos;
     return sinceNanos != 0 && scheduler.getNanos() - sinceNanos >= MIN_SHEDDING_NANOS;
   }
@@ -133,7 +133,7 @@ public final class StarvationDetector {
       finishWindow(nowNanos);
     }
     if (lateWindowCount > 0 || windowLagNanos >= MIN_LATE_NANOS || isStarved()) {
-      lane.lagMeter().sampleLagNanos();
+      lane.lagMeter().sampleBacklogNanos();
     }
   }
 
@@ -213,7 +213,7 @@ public final class StarvationDetector {
       failedComparisonCount = 0;
       if (!isStarved()) {
         starvedSinceNanos = scheduler.getNanos();
-        lane.lagMeter().sampleLagNanos();
+        lane.lagMeter().sampleBacklogNanos();
       }
     } else if (++failedComparisonCount >= MAX_FAILED_COMPARISON_COUNT) {
       starvedSinceNanos = 0;

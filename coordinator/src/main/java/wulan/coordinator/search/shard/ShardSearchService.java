@@ -481,7 +481,7 @@ public final class ShardSearchService {
               readWaitNanos + work.getRunNanos(),
               isCopyingFiles(),
               stateVersion,
-              work.getQueueNanos() + (local ? 0 : lane.lagMeter().sampleLagNanos())));
+              work.getQueueNanos() + (local ? 0 : lane.lagMeter().sampleBacklogNanos())));
     }
 
     private void failExecution(WulanException failure) {

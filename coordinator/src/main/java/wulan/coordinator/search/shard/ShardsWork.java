@@ -121,7 +121,7 @@ public final class ShardsWork {
   }
 
   /**
-   * Returns the longest time that a task has waited for a thread, plus the waits for other long
+   * Returns the longest time that a task has waited behind others for a thread, plus the waits for other long
    * tasks.
    */
   long getQueueNanos() {
@@ -131,12 +131,13 @@ public final class ShardsWork {
   /** Runs {@code task} in the pool, and then {@code callback} on the search loop. */
   <T> void submitTask(BlockingExecutor.Task<T> task, Callback<T> callback) {
     long submitNanos = scheduler.getNanos();
+    long maxBacklogNanos = queue.computeMaxBacklogNanos();
     queue.submitTask(
         index,
         isShort,
         () -> {
           long startNanos = scheduler.getNanos();
-          queueNanos.accumulateAndGet(startNanos - submitNanos, Math::max);
+          queueNanos.accumulateAndGet(Math.min(startNanos - submitNanos, maxBacklogNanos), Math::max);
           try {
             return memory.guard.runTask(usageListener, task::runTask);
           } finally {
