@@ -6,6 +6,9 @@ public final class Permit {
   final long arrivalNanos;
   final long startNanos;
 
+  /** The requests of its flow that were running when it started. */
+  final int concurrentCount;
+
   /** The longest reported delay, or -1. A request without a report does not affect the limit. */
   long delayNanos = -1;
 
@@ -18,7 +21,8 @@ public final class Permit {
 
   private long earlierDelayNanos;
 
-  Permit(long arrivalNanos, long startNanos, boolean overloaded) {
+  Permit(long arrivalNanos, long startNanos, int concurrentCount, boolean overloaded) {
+ this.concurrentCount = concurrentCount;
  this.arrivalNanos = arrivalNanos;
     this.startNanos = startNanos;
     this.overloaded = overloaded;
@@ -26,7 +30,7 @@ public final class Permit {
 
   /** Returns a permit for work that is not admitted. Its reports have no effect. */
   public static Permit createUntracked() {
-    return new Permit(0, 0, false);
+    return new Permit(0, 0, 0, false);
   }
 
   /** Returns whether requests of this index and kind were being refused when this one started. */

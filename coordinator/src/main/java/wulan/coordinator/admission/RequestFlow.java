@@ -59,12 +59,6 @@ final class RequestFlow {
   private static final int POOL_DELAY_FACTOR = 4;
 
   /**
-   * Under an overload without a surge, much of the delay can be the wait for a core. A target below
-   * that wait would lower the limit in every round, and the throughput with it.
-   */
-  private static final int SLOWDOWN_DELAY_FACTOR = 4;
-
-  /**
    * The pools of all nodes together always run this many requests, and each at least one. A delay
    * with fewer comes from expensive requests, which their own indices' limits hold back.
    */
@@ -99,6 +93,7 @@ final class RequestFlow {
 
   private final ConcurrencyLimit limit;
   private final StartWindow startWindow = new StartWindow();
+  private final LatencyBaseline baseline = new LatencyBaseline();
   private final OverloadDetector detector = new OverloadDetector();
   private final SequencedSet<Waiter> waiters = new LinkedHashSet<>();
 
@@ -121,7 +116,6 @@ final class RequestFlow {
   private long pauseEndNanos;
 
   private @Nullable Slowdown slowdown;
-  private boolean isOverloadedBySlowdown;
 
   RequestFlow(Key key, SurgeDetector surgeDetector, long nowNanos) {
     this.surgeDetector = surgeDetector;
@@ -216,7 +210,7 @@ final class RequestFlow {
   }
 
   Permit acquirePermit(int itemCount, long arrivalNanos, long nowNanos) {
-    Permit permit = new Permit(arrivalNanos, nowNanos, isOverloaded());
+    Permit permit = new Permit(arrivalNanos, nowNanos, runningCount, isOverloaded());
     countedPermits.add(permit);
     runningCount++;
     meanItemCount +=
@@ -231,6 +225,9 @@ final class RequestFlow {
     countedPermits.remove(permit);
     if (key.isPool() && !permit.rejected) {
       surgeDetector.recordCompletion(permit.delayNanos > key.kind.getTargetDelayNanos(state) / 8, nowNanos);
+    }
+    if (!key.isPool() && permit.delayNanos >= 0) {
+      addUnreportedDelay(permit, nowNanos);
     }
     long targetDelayNanos = getTargetDelayNanos(state);
     if (permit.rejected || permit.delayNanos > targetDelayNanos) {
@@ -262,6 +259,16 @@ final class RequestFlow {
     publishOpenSlots();
   }
 
+  private void addUnreportedDelay(Permit permit, long nowNanos) {
+    long latencyNanos = nowNanos - permit.startNanos;
+    if (permit.concurrentCount >= LatencyBaseline.MIN_LOADED_COUNT
+        && (isOverloaded() || surgeDetector.isSurge(nowNanos))) {
+      permit.delayNanos = baseline.estimateDelayNanos(latencyNanos, permit.delayNanos);
+    } else if (permit.concurrentCount < LatencyBaseline.MIN_LOADED_COUNT || !isCongested()) {
+      baseline.recordLatency(Math.max(0, latencyNanos - permit.delayNanos));
+    }
+  }
+
   /** Applies what depends only on the time. */
   void updateLimit(long nowNanos, ClusterState state) {
     uncountBlockedPermits(nowNanos);
@@ -269,7 +276,6 @@ final class RequestFlow {
         || (waiters.isEmpty() && nowNanos - limitReachedNanos > LIMIT_EXPIRY_NANOS)) {
       limit.removeLimit();
       detector.endOverload();
-      isOverloadedBySlowdown = false;
       if (slowdown != null && (key.kind.getMaxWaitNanos(state) < 0 || nowNanos - limitReachedNanos > SLOWDOWN_EXPIRY_NANOS)) {
         slowdown = null;
       }
@@ -283,7 +289,7 @@ final class RequestFlow {
   }
 
   private long getTargetDelayNanos(ClusterState state) {
-    int factor = key.isPool() ? POOL_DELAY_FACTOR : isOverloadedBySlowdown ? SLOWDOWN_DELAY_FACTOR : 1;
+    int factor = key.isPool() ? POOL_DELAY_FACTOR : 1;
     return factor * Math.min(key.kind.getTargetDelayNanos(state), Long.MAX_VALUE / factor);
   }
 
@@ -317,7 +323,6 @@ final class RequestFlow {
     } else if (!waiters.isEmpty()) {
       recordBacklog(nowNanos, state, nodeCount);
     }
-    isOverloadedBySlowdown = isOverloaded() && mayTolerateBacklog(nowNanos);
   }
 
   private void recordBacklog(long nowNanos, ClusterState state, int nodeCount) {

@@ -81,6 +81,35 @@ class AdmissionControllerTest {
     assertThat(getPercentile(served, 99)).isLessThan(Nanos.ofMillis(300));
   }
 
+  @ParameterizedTest
+  @CsvSource({"SEARCH, 8, 2000", "WRITE, 50, 400"})
+  void boundsTheDelayOfASurgeInQueuesThatAreMostlyUnreported(RequestKind kind, int itemCount, int capacity) {
+    QueueModel model = new QueueModel(3, kind, itemCount, capacity);
+    model.reportedShare = 0.1;
+    model.sendOpenLoop("listings", 0.5 * capacity, 0, 2);
+    model.sendOpenLoop("listings", 3 * capacity, 2, 10);
+    model.sendOpenLoop("sellers", 0.05 * capacity, 0, 10);
+    model.simulation.runFor(Nanos.ofSeconds(20));
+
+    List<Long> served = new ArrayList<>(model.listLatencies("listings", 2, 10));
+    served.removeIf(latency -> latency == REFUSED);
+    assertThat(served).hasSizeGreaterThan((int) (0.9 * capacity * 8));
+    assertThat(getPercentile(served, 99)).isLessThan(Nanos.ofMillis(400));
+    assertThat(model.listLatencies("sellers", 3, 10)).doesNotContain(REFUSED).allMatch(latency -> latency < Nanos.ofMillis(200));
+  }
+
+  @Test
+  void refusesNoSurgeBelowCapacityWhileTheLinksBecomeSlow() {
+    QueueModel model = new QueueModel(3, RequestKind.GET, 1, 20_000);
+    model.sendOpenLoop("listings", 100, 0, 3);
+    model.sendOpenLoop("listings", 3000, 3, 8);
+    model.simulation.runFor(Nanos.ofSeconds(3));
+    model.commitNanos = Nanos.ofMillis(400);
+    model.simulation.runFor(Nanos.ofSeconds(10));
+
+    assertThat(model.listLatencies("listings", 3, 8)).allMatch(latency -> latency != REFUSED && latency < Nanos.ofMillis(450));
+  }
+
   /** No node runs more than a few requests of one index, so no index's own limit applies. */
   @ParameterizedTest
   @CsvSource({"40, SEARCH, 8, 1000, 3", "400, SEARCH, 8, 4000, 2", "40, WRITE, 1, 3000, 3"})

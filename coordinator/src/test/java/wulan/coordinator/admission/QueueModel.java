@@ -40,6 +40,9 @@ final class QueueModel {
   /** A delay of every request that occupies no thread, as the wait for a core does. */
   long wakeUpNanos;
 
+  /** The share of the time in the queue that a response reports. */
+  double reportedShare = 1;
+
   private final Lane lane = simulation.addMachine("node").startProcess().getLane(Lane.Kind.DATA);
   private final Scheduler scheduler = lane.scheduler();
   private final SplittableRandom random = new SplittableRandom(1);
@@ -163,7 +166,7 @@ final class QueueModel {
     long enqueueNanos = simulation.getNanos();
     queue.add(
         () -> {
-          permit.recordDelay(simulation.getNanos() - enqueueNanos + wakeUpNanos);
+          permit.recordDelay((long) (reportedShare * (simulation.getNanos() - enqueueNanos)) + wakeUpNanos);
           scheduler.scheduleTask(
               (long) (serviceNanos * serviceFactor * random.nextDouble(0.5, 1.5)),
               () -> {
