@@ -23,11 +23,16 @@ final class ConcurrencyLimit {
   /** Applies in a round that has reached the limit although most requests were not delayed. */
   private static final double GROWTH_FACTOR = 1.125;
 
+  /** The limit doubles instead once no request has been half as delayed for this long. */
+  private static final long MIN_IDLE_QUEUE_NANOS = Nanos.ofMillis(300);
+
   private double limit = Double.POSITIVE_INFINITY;
   private long roundStartNanos;
   private int roundRequestCount;
   private int roundDelayedCount;
   private boolean isReachedInRound;
+  private boolean isQueuedInRound;
+  private long queuedNanos;
 
   // Decaying sums over the served requests, and over the length of the rounds.
   private double servedCount;
@@ -68,6 +73,7 @@ final class ConcurrencyLimit {
   void recordServed(long requestLatencyNanos, long delayNanos, long targetDelayNanos) {
     roundRequestCount++;
     roundDelayedCount += delayNanos > targetDelayNanos ? 1 : 0;
+    isQueuedInRound |= delayNanos > targetDelayNanos / 2;
     servedCount++;
     latencyNanos += (double) requestLatencyNanos;
     serviceNanos += (double) Math.max(0, requestLatencyNanos - delayNanos);
@@ -76,6 +82,7 @@ final class ConcurrencyLimit {
   void recordRejected() {
     roundRequestCount++;
     roundDelayedCount++;
+ isQueuedInRound = true;
   }
 
   boolean isRoundOver(long nowNanos) {
@@ -87,18 +94,21 @@ final class ConcurrencyLimit {
     elapsedNanos += (double) (nowNanos - roundStartNanos);
     double estimate =
         (serviceNanos + servedCount * (double) targetDelayNanos) / elapsedNanos + headroom;
+    queuedNanos = isQueuedInRound ? nowNanos : queuedNanos;
     if (2 * roundDelayedCount > roundRequestCount) {
       if (isLimited() || runningCount > Math.max(estimate, MAX_UNLIMITED_COUNT)) {
         // While a backlog drains, many slow requests end in one round and overstate the estimate.
         limit = Math.min(estimate, 2 * limit + headroom);
       }
     } else if (isLimited()) {
-      limit = Math.max(estimate, isReachedInRound ? limit * GROWTH_FACTOR : limit);
+      double factor = nowNanos - queuedNanos < MIN_IDLE_QUEUE_NANOS ? GROWTH_FACTOR : 2;
+      limit = Math.max(estimate, isReachedInRound ? limit * factor : limit);
     }
     roundStartNanos = nowNanos;
     roundRequestCount = 0;
     roundDelayedCount = 0;
     isReachedInRound = false;
+ isQueuedInRound = false;
     servedCount *= DECAY_FACTOR;
     latencyNanos *= DECAY_FACTOR;
     serviceNanos *= DECAY_FACTOR;
