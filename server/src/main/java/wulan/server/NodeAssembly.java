@@ -134,7 +134,7 @@ final class NodeAssembly implements Closeable {
             services.getAdminClient(),
             clusterService::getStats,
             () -> stores != null && stores.getSharedIndexes().hasReturningShard(),
- services.getSearchCoordinator()::shouldShedClients);
+            services.getSearchCoordinator()::shouldShedClients);
     registerRoutes(runtime, options, schemas, adminContext);
     metrics = new NodeMetrics(runtime, adminContext);
     new NodeStatsRoutes(adminContext, runtime, metrics).registerRoutes(router);

@@ -2,8 +2,6 @@ package wulan.coordinator.admission;
 
 import static java.util.Objects.requireNonNull;
 
-import wulan.runtime.task.LoopLagMeter;
-import wulan.runtime.network.Lane;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,6 +16,8 @@ import wulan.runtime.Callback;
 import wulan.runtime.Nanos;
 import wulan.runtime.WulanException;
 import wulan.runtime.memory.FairShares;
+import wulan.runtime.network.Lane;
+import wulan.runtime.task.LoopLagMeter;
 import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
 import wulan.state.index.IndexState;
@@ -90,7 +90,9 @@ public final class AdmissionController {
     shares = new FairShares<>(() -> capacity, shareFactor);
     for (RequestKind kind : RequestKind.values()) {
       long nowNanos = scheduler.getNanos();
- pools.put(kind, new RequestFlow(new RequestFlow.Key(kind, null), new SurgeDetector(nowNanos), nowNanos));
+      pools.put(
+          kind,
+          new RequestFlow(new RequestFlow.Key(kind, null), new SurgeDetector(nowNanos), nowNanos));
     }
   }
 
@@ -98,7 +100,8 @@ public final class AdmissionController {
   public void precheckRequest(RequestKind kind, String indexExpression) {
     RequestFlow flow = flows.get(createKey(kind, indexExpression));
     RequestFlow pool = getPool(kind);
-    RequestFlow fullFlow = flow != null && !flow.tryPassPrecheck() ? flow : pool.tryPassPrecheck() ? null : pool;
+    RequestFlow fullFlow =
+        flow != null && !flow.tryPassPrecheck() ? flow : pool.tryPassPrecheck() ? null : pool;
     if (fullFlow != null) {
       pool.precheckRefusalCount.incrementAndGet();
       throw createOverloadFailure(fullFlow);
@@ -119,10 +122,7 @@ public final class AdmissionController {
             createKey(request.kind, request.indexExpression),
             key -> new RequestFlow(key, pool.surgeDetector, nowNanos));
     admitToFlow(
-        flow,
-        request,
-        callback,
-        permit -> startRequest(flow, request, permit, callback, action));
+        flow, request, callback, permit -> startRequest(flow, request, permit, callback, action));
   }
 
   /** Passes a permit of {@code flow} to {@code start}, possibly inline, or fails the callback. */
@@ -149,7 +149,9 @@ public final class AdmissionController {
           new Waiter(
               request,
               nowNanos,
-              () -> start.accept(flow.acquirePermit(request.itemCount, nowNanos, scheduler.getNanos())),
+              () ->
+                  start.accept(
+                      flow.acquirePermit(request.itemCount, nowNanos, scheduler.getNanos())),
               callback::onFailure));
     }
   }
@@ -192,7 +194,8 @@ public final class AdmissionController {
             });
     RequestFlow pool = getPool(request.kind);
     pool.recordArrival(flow, permit.startNanos);
-    long maxWaitNanos = Math.max(0, request.maxWaitNanos - (permit.startNanos - permit.arrivalNanos));
+    long maxWaitNanos =
+        Math.max(0, request.maxWaitNanos - (permit.startNanos - permit.arrivalNanos));
     admitToFlow(
         pool,
         new Request(request.kind, request.indexExpression, request.itemCount, 0, 0, maxWaitNanos),

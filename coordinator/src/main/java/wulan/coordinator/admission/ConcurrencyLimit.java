@@ -82,7 +82,7 @@ final class ConcurrencyLimit {
   void recordRejected() {
     roundRequestCount++;
     roundDelayedCount++;
- isQueuedInRound = true;
+    isQueuedInRound = true;
   }
 
   boolean isRoundOver(long nowNanos) {
@@ -108,7 +108,7 @@ final class ConcurrencyLimit {
     roundRequestCount = 0;
     roundDelayedCount = 0;
     isReachedInRound = false;
- isQueuedInRound = false;
+    isQueuedInRound = false;
     servedCount *= DECAY_FACTOR;
     latencyNanos *= DECAY_FACTOR;
     serviceNanos *= DECAY_FACTOR;

@@ -7,8 +7,8 @@ package wulan.coordinator.admission;
  */
 final class LatencyBaseline {
   /**
-   * A request that has started beside fewer others always counts toward the baseline. So a wrong
-   * baseline cannot lower a limit further, and is corrected when the limit reaches this value.
+   * A request that has started beside fewer others has only its reported delay. So a baseline that
+   * is too low cannot lower a limit further.
    */
   static final int MIN_LOADED_COUNT = 8;
 
@@ -24,10 +24,11 @@ final class LatencyBaseline {
   private double meanNanos;
   private double deviationNanos;
 
-  void recordLatency(long latencyNanos) {
+  void recordLatency(long latencyNanos, long delayNanos) {
+    long sampleNanos = Math.max(0, latencyNanos - delayNanos);
     sampleCount = Math.min(sampleCount + 1, MAX_SAMPLE_COUNT);
-    meanNanos += (latencyNanos - meanNanos) / sampleCount;
-    deviationNanos += (Math.abs(latencyNanos - meanNanos) - deviationNanos) / sampleCount;
+    meanNanos += (sampleNanos - meanNanos) / sampleCount;
+    deviationNanos += (Math.abs(sampleNanos - meanNanos) - deviationNanos) / sampleCount;
   }
 
   /** Returns the delay of a request, which is at least {@code reportedNanos}. */

@@ -22,8 +22,8 @@ public final class Permit {
   private long earlierDelayNanos;
 
   Permit(long arrivalNanos, long startNanos, int concurrentCount, boolean overloaded) {
- this.concurrentCount = concurrentCount;
- this.arrivalNanos = arrivalNanos;
+    this.concurrentCount = concurrentCount;
+    this.arrivalNanos = arrivalNanos;
     this.startNanos = startNanos;
     this.overloaded = overloaded;
   }

@@ -166,10 +166,17 @@ final class RequestFlow {
   /** Returns whether the limit lets {@code request} start. */
   boolean hasFreePermit(AdmissionController.Request request, long nowNanos, ClusterState state) {
     if (slowdown != null) {
-      return countedPermits.size() < (key.isPool() ? 2 : 1) * Slowdown.computeLimit(Math.max(1, state.nodes().size()), meanItemCount);
+      return countedPermits.size()
+          < (key.isPool() ? 2 : 1)
+              * Slowdown.computeLimit(Math.max(1, state.nodes().size()), meanItemCount);
     } else if (!limit.isLimited()) {
       return key.isPool()
-          || startWindow.admitsRequest(request, countedPermits.size(), meanItemCount, nowNanos < delayMemoryEndNanos, nowNanos)
+          || startWindow.admitsRequest(
+              request,
+              countedPermits.size(),
+              meanItemCount,
+              nowNanos < delayMemoryEndNanos,
+              nowNanos)
           || key.kind.getMaxWaitNanos(state) < 0;
     } else if (key.isPool()
         && countedPermits.size()
@@ -224,7 +231,8 @@ final class RequestFlow {
     runningCount--;
     countedPermits.remove(permit);
     if (key.isPool() && !permit.rejected) {
-      surgeDetector.recordCompletion(permit.delayNanos > key.kind.getTargetDelayNanos(state) / 8, nowNanos);
+      surgeDetector.recordCompletion(
+          permit.delayNanos > key.kind.getTargetDelayNanos(state) / 8, nowNanos);
     }
     if (!key.isPool() && permit.delayNanos >= 0) {
       addUnreportedDelay(permit, nowNanos);
@@ -248,7 +256,10 @@ final class RequestFlow {
         limit.recordRejected();
       }
       if (slowdown != null && !permit.rejected) {
-        slowdown.recordResponse(permit.arrivalNanos, permit.startNanos - permit.arrivalNanos + permit.delayNanos, !waiters.isEmpty());
+        slowdown.recordResponse(
+            permit.arrivalNanos,
+            permit.startNanos - permit.arrivalNanos + permit.delayNanos,
+            !waiters.isEmpty());
       }
       if (limit.isRoundOver(nowNanos)) {
         finishRound(nowNanos, state, toleratesGrowth);
@@ -261,11 +272,15 @@ final class RequestFlow {
 
   private void addUnreportedDelay(Permit permit, long nowNanos) {
     long latencyNanos = nowNanos - permit.startNanos;
-    if (permit.concurrentCount >= LatencyBaseline.MIN_LOADED_COUNT
-        && (isOverloaded() || surgeDetector.isSurge(nowNanos))) {
+    boolean isLoaded = permit.concurrentCount >= LatencyBaseline.MIN_LOADED_COUNT;
+    if (!isOverloaded() && !surgeDetector.isSurge(nowNanos)) {
+      baseline.recordLatency(latencyNanos, permit.delayNanos);
+    } else if (isLoaded) {
       permit.delayNanos = baseline.estimateDelayNanos(latencyNanos, permit.delayNanos);
-    } else if (permit.concurrentCount < LatencyBaseline.MIN_LOADED_COUNT || !isCongested()) {
-      baseline.recordLatency(Math.max(0, latencyNanos - permit.delayNanos));
+    } else {
+      // The queues can be full of the requests of other nodes.
+      baseline.recordLatency(
+          latencyNanos, baseline.estimateDelayNanos(latencyNanos, permit.delayNanos));
     }
   }
 
@@ -276,7 +291,9 @@ final class RequestFlow {
         || (waiters.isEmpty() && nowNanos - limitReachedNanos > LIMIT_EXPIRY_NANOS)) {
       limit.removeLimit();
       detector.endOverload();
-      if (slowdown != null && (key.kind.getMaxWaitNanos(state) < 0 || nowNanos - limitReachedNanos > SLOWDOWN_EXPIRY_NANOS)) {
+      if (slowdown != null
+          && (key.kind.getMaxWaitNanos(state) < 0
+              || nowNanos - limitReachedNanos > SLOWDOWN_EXPIRY_NANOS)) {
         slowdown = null;
       }
     }
@@ -331,7 +348,8 @@ final class RequestFlow {
     detector.recordRound(
         nowNanos,
         backlog,
-        limit.isLimited() && backlog > key.kind.getToleratedCount(nodeCount)
+        limit.isLimited()
+            && backlog > key.kind.getToleratedCount(nodeCount)
             && nowNanos - waiters.getFirst().arrivalNanos > key.kind.getMaxWaitNanos(state));
     if (isOverloaded() && !wasOverloaded && mayTolerateBacklog(nowNanos)) {
       detector.endOverload();

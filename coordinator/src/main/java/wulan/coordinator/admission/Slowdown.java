@@ -56,7 +56,7 @@ final class Slowdown {
 
   /** {@code waitNanos} is the sum of the wait for admission and the reported delay. */
   void recordResponse(long arrivalNanos, long waitNanos, boolean hasWaiters) {
- latestWaitNanos = waitNanos;
+    latestWaitNanos = waitNanos;
     windowWaitNanos = Math.min(windowWaitNanos, waitNanos);
     if (++windowRequestCount < MIN_WINDOW_REQUEST_COUNT
         || arrivalNanos - windowStartNanos < WINDOW_NANOS) {
@@ -71,10 +71,9 @@ final class Slowdown {
             ? MIN_UNSHRUNK_SHARE * earlierWaitNanos[windowIndex]
             : earlierWaitNanos[windowIndex] + MIN_GROWTH_NANOS;
     lasting =
-        arrivalNanos - timelyWindowEndNanos >= MAX_LATE_NANOS
-            && windowWaitNanos >= minLastingNanos;
- earlierWaitNanos[windowIndex] = windowWaitNanos;
- windowIndex = (windowIndex + 1) % COMPARISON_DISTANCE;
+        arrivalNanos - timelyWindowEndNanos >= MAX_LATE_NANOS && windowWaitNanos >= minLastingNanos;
+    earlierWaitNanos[windowIndex] = windowWaitNanos;
+    windowIndex = (windowIndex + 1) % COMPARISON_DISTANCE;
     windowStartNanos = arrivalNanos;
     windowRequestCount = 0;
     windowWaitNanos = Long.MAX_VALUE;

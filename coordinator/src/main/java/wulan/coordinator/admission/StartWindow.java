@@ -30,7 +30,11 @@ final class StartWindow {
 
   /** Returns whether {@code request} may start beside {@code runningCount} others. */
   boolean admitsRequest(
-      AdmissionController.Request request, int runningCount, double meanItemCount, boolean isDelayed, long nowNanos) {
+      AdmissionController.Request request,
+      int runningCount,
+      double meanItemCount,
+      boolean isDelayed,
+      long nowNanos) {
     double initialSize =
         Math.max(MIN_REQUEST_COUNT, INITIAL_ITEM_COUNT / Math.max(1, meanItemCount));
     double size = initialSize + growth;

@@ -48,7 +48,10 @@ public final class SurgeDetector {
   /** Records {@code requestCount} arrivals, whether or not they are admitted. */
   public void recordArrivals(long requestCount, long nowNanos) {
     long elapsedNanos = nowNanos - arrivalWindowStartNanos;
-    if (elapsedNanos >= (arrivalCount < MIN_WINDOW_ARRIVAL_COUNT ? MAX_ARRIVAL_WINDOW_NANOS : ARRIVAL_WINDOW_NANOS)) {
+    if (elapsedNanos
+        >= (arrivalCount < MIN_WINDOW_ARRIVAL_COUNT
+            ? MAX_ARRIVAL_WINDOW_NANOS
+            : ARRIVAL_WINDOW_NANOS)) {
       previousArrivalCount = arrivalCount;
       previousArrivalWindowNanos = elapsedNanos;
       arrivalWindowStartNanos = nowNanos;
@@ -66,14 +69,12 @@ public final class SurgeDetector {
         throughput = Math.min(throughput, MAX_DELAYED_GROWTH_FACTOR * maxThroughput);
       }
       maxThroughput =
-          Math.max(
-              throughput,
-              maxThroughput * Math.exp(-elapsedNanos / THROUGHPUT_MEMORY_NANOS));
+          Math.max(throughput, maxThroughput * Math.exp(-elapsedNanos / THROUGHPUT_MEMORY_NANOS));
       completionWindowStartNanos = nowNanos;
       completionCount = 0;
- delayedCount = 0;
+      delayedCount = 0;
     }
- delayedCount += isDelayed ? 1 : 0;
+    delayedCount += isDelayed ? 1 : 0;
     completionCount++;
   }
 
@@ -81,6 +82,7 @@ public final class SurgeDetector {
   public boolean isSurge(long nowNanos) {
     long elapsedNanos = previousArrivalWindowNanos + nowNanos - arrivalWindowStartNanos;
     double usualCount = maxThroughput * elapsedNanos;
-    return previousArrivalCount + arrivalCount >= SURGE_FACTOR * usualCount + TOLERATED_DEVIATION_COUNT * Math.sqrt(usualCount);
+    return previousArrivalCount + arrivalCount
+        >= SURGE_FACTOR * usualCount + TOLERATED_DEVIATION_COUNT * Math.sqrt(usualCount);
   }
 }

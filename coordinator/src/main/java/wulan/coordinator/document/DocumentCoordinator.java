@@ -78,8 +78,7 @@ public final class DocumentCoordinator {
     Lane lane = runtime.getLane(Lane.Kind.DATA);
     this.clusterView = clusterView;
     admission =
-        new AdmissionController(
-            lane, clusterView::getState, maxInFlightBytes, SHARE_FACTOR);
+        new AdmissionController(lane, clusterView::getState, maxInFlightBytes, SHARE_FACTOR);
     newIndexGate = new NewIndexGate(lane.scheduler(), clusterView, masterClient);
     context =
         new DispatchContext(

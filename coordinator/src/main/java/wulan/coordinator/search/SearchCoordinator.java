@@ -1,7 +1,5 @@
 package wulan.coordinator.search;
 
-import wulan.coordinator.search.admission.SearchDelegation;
-import wulan.coordinator.search.admission.StarvationDetector;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -21,6 +19,8 @@ import wulan.api.search.SearchResponse;
 import wulan.coordinator.admission.AdmissionController;
 import wulan.coordinator.admission.Permit;
 import wulan.coordinator.admission.RequestKind;
+import wulan.coordinator.search.admission.SearchDelegation;
+import wulan.coordinator.search.admission.StarvationDetector;
 import wulan.coordinator.search.context.ContextId;
 import wulan.coordinator.search.context.PageDeliveries;
 import wulan.coordinator.search.context.SearchContexts;
@@ -143,10 +143,15 @@ public final class SearchCoordinator {
     this.deliveries = new PageDeliveries(lane);
     this.slowQueryLog = new SlowQueryLog(lane.scheduler());
     this.admission =
-        new AdmissionController(
-            lane, clusterView::getState, MAX_RUNNING_COUNT, SHARE_FACTOR);
-    this.starvationDetector = new StarvationDetector(lane, clusterView, runtime.getIdentity().address());
-    this.delegation = new SearchDelegation(services, starvationDetector, (request, isAbandoned, callback) -> bindToSearchLoop().coordinateSearch(request, isAbandoned, callback));
+        new AdmissionController(lane, clusterView::getState, MAX_RUNNING_COUNT, SHARE_FACTOR);
+    this.starvationDetector =
+        new StarvationDetector(lane, clusterView, runtime.getIdentity().address());
+    this.delegation =
+        new SearchDelegation(
+            services,
+            starvationDetector,
+            (request, isAbandoned, callback) ->
+                bindToSearchLoop().coordinateSearch(request, isAbandoned, callback));
   }
 
   private SearchCoordinator(SearchCoordinator original) {
@@ -216,7 +221,9 @@ public final class SearchCoordinator {
   public void executeSearch(
       SearchRequest request, BooleanSupplier isAbandoned, Callback<SearchResponse> callback) {
     if (delegation.shouldDelegate(request)) {
-      lane.scheduler().executeTask(() -> delegation.delegateSearch(request, isAbandoned, bindCallback(callback)));
+      lane.scheduler()
+          .executeTask(
+              () -> delegation.delegateSearch(request, isAbandoned, bindCallback(callback)));
     } else {
       coordinateSearch(request, isAbandoned, callback);
     }

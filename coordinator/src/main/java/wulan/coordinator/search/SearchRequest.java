@@ -67,7 +67,15 @@ public record SearchRequest(
   }
 
   public SearchRequest withTimeout(long newTimeoutNanos) {
-    return new SearchRequest(scope, body, newTimeoutNanos, allowPartialResults, useGlobalStatistics, source, caller, allowTimeout);
+    return new SearchRequest(
+        scope,
+        body,
+        newTimeoutNanos,
+        allowPartialResults,
+        useGlobalStatistics,
+        source,
+        caller,
+        allowTimeout);
   }
 
   public SearchRequest withBody(SearchBody newBody) {

@@ -83,7 +83,8 @@ class AdmissionControllerTest {
 
   @ParameterizedTest
   @CsvSource({"SEARCH, 8, 2000", "WRITE, 50, 400"})
-  void boundsTheDelayOfASurgeInQueuesThatAreMostlyUnreported(RequestKind kind, int itemCount, int capacity) {
+  void boundsTheDelayOfASurgeInQueuesThatAreMostlyUnreported(
+      RequestKind kind, int itemCount, int capacity) {
     QueueModel model = new QueueModel(3, kind, itemCount, capacity);
     model.reportedShare = 0.1;
     model.sendOpenLoop("listings", 0.5 * capacity, 0, 2);
@@ -95,7 +96,9 @@ class AdmissionControllerTest {
     served.removeIf(latency -> latency == REFUSED);
     assertThat(served).hasSizeGreaterThan((int) (0.9 * capacity * 8));
     assertThat(getPercentile(served, 99)).isLessThan(Nanos.ofMillis(500));
-    assertThat(model.listLatencies("sellers", 4, 10)).doesNotContain(REFUSED).allMatch(latency -> latency < Nanos.ofMillis(200));
+    assertThat(model.listLatencies("sellers", 4, 10))
+        .doesNotContain(REFUSED)
+        .allMatch(latency -> latency < Nanos.ofMillis(200));
   }
 
   @Test
@@ -107,7 +110,8 @@ class AdmissionControllerTest {
     model.commitNanos = Nanos.ofMillis(400);
     model.simulation.runFor(Nanos.ofSeconds(10));
 
-    assertThat(model.listLatencies("listings", 3, 8)).allMatch(latency -> latency != REFUSED && latency < Nanos.ofMillis(450));
+    assertThat(model.listLatencies("listings", 3, 8))
+        .allMatch(latency -> latency != REFUSED && latency < Nanos.ofMillis(450));
   }
 
   /** No node runs more than a few requests of one index, so no index's own limit applies. */
@@ -216,7 +220,9 @@ class AdmissionControllerTest {
     model.slowDownThreads(factor, 5, 5 + seconds);
     model.simulation.runFor(Nanos.ofSeconds(40));
 
-    assertThat(model.listLatencies("listings", 0, 25)).filteredOn(latency -> latency == REFUSED).hasSize(0);
+    assertThat(model.listLatencies("listings", 0, 25))
+        .filteredOn(latency -> latency == REFUSED)
+        .hasSize(0);
     assertThat(model.listLatencies("listings", 23, 25).getLast()).isLessThan(Nanos.ofMillis(300));
   }
 
@@ -243,8 +249,11 @@ class AdmissionControllerTest {
     model.wakeUpNanos = Nanos.ofMillis(100);
     model.simulation.runFor(Nanos.ofSeconds(40));
 
-    assertThat(model.listLatencies("listings", 0, 30)).filteredOn(latency -> latency == REFUSED).hasSize(0);
-    assertThat(getPercentile(model.listLatencies("listings", 10, 30), 99)).isLessThan(Nanos.ofMillis(300));
+    assertThat(model.listLatencies("listings", 0, 30))
+        .filteredOn(latency -> latency == REFUSED)
+        .hasSize(0);
+    assertThat(getPercentile(model.listLatencies("listings", 10, 30), 99))
+        .isLessThan(Nanos.ofMillis(300));
   }
 
   @Test

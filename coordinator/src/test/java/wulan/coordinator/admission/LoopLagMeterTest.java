@@ -2,13 +2,13 @@ package wulan.coordinator.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import java.util.ArrayList;
-import wulan.runtime.task.Scheduler;
-import wulan.runtime.task.LoopLagMeter;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import wulan.runtime.Nanos;
 import wulan.runtime.network.Lane;
+import wulan.runtime.task.LoopLagMeter;
+import wulan.runtime.task.Scheduler;
 import wulan.simulation.SimulatedMachine;
 import wulan.simulation.Simulation;
 

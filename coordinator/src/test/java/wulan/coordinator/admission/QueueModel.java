@@ -166,13 +166,15 @@ final class QueueModel {
     long enqueueNanos = simulation.getNanos();
     queue.add(
         () -> {
-          permit.recordDelay((long) (reportedShare * (simulation.getNanos() - enqueueNanos)) + wakeUpNanos);
+          permit.recordDelay(
+              (long) (reportedShare * (simulation.getNanos() - enqueueNanos)) + wakeUpNanos);
           scheduler.scheduleTask(
               (long) (serviceNanos * serviceFactor * random.nextDouble(0.5, 1.5)),
               () -> {
                 busyThreadCount--;
                 startTasks();
-                scheduler.scheduleTask(commitNanos + wakeUpNanos, () -> callback.onSuccess(Unit.INSTANCE));
+                scheduler.scheduleTask(
+                    commitNanos + wakeUpNanos, () -> callback.onSuccess(Unit.INSTANCE));
               });
         });
     startTasks();

@@ -14,7 +14,8 @@ class RequestFlowTest {
   @ValueSource(ints = {3, 100, 192, 193, 400})
   void limitedPoolsTogetherRunTheirMinimum(int nodeCount) {
     ClusterState state = new QueueModel(nodeCount, RequestKind.SEARCH, 1, 1).getState();
-    RequestFlow pool = new RequestFlow(new RequestFlow.Key(RequestKind.SEARCH, null), new SurgeDetector(0), 0);
+    RequestFlow pool =
+        new RequestFlow(new RequestFlow.Key(RequestKind.SEARCH, null), new SurgeDetector(0), 0);
     List<Permit> permits = Stream.generate(() -> pool.acquirePermit(1, 0, 0)).limit(50).toList();
     long nowNanos = Nanos.ofSeconds(10);
     for (Permit permit : permits) {

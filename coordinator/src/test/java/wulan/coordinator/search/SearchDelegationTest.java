@@ -2,7 +2,6 @@ package wulan.coordinator.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import wulan.runtime.codec.FormatVersions;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -16,6 +15,7 @@ import wulan.coordinator.search.routing.Preference;
 import wulan.runtime.Callback;
 import wulan.runtime.Nanos;
 import wulan.runtime.WulanException;
+import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.network.Lane;
 import wulan.runtime.network.Rpc;
 import wulan.simulation.CpuModel;
@@ -35,7 +35,8 @@ class SearchDelegationTest {
 
   @BeforeEach
   void recordRequests() {
- cluster.nodes.forEach(node -> node.runtime.getFormat().raiseVersion(1, FormatVersions.getLatest()));
+    cluster.nodes.forEach(
+        node -> node.runtime.getFormat().raiseVersion(1, FormatVersions.getLatest()));
     cluster
         .simulation
         .getNetwork()
@@ -168,7 +169,8 @@ class SearchDelegationTest {
     starveClient();
     dataNodes.forEach(node -> node.sortField = "missing");
     List<WulanException> failures = new ArrayList<>();
-    client.coordinator.executeSearch(createRequest(""), Callback.createCallback(_ -> {}, failures::add));
+    client.coordinator.executeSearch(
+        createRequest(""), Callback.createCallback(_ -> {}, failures::add));
     cluster.simulation.runFor(Nanos.ofSeconds(2));
 
     assertThat(failures).extracting(failure -> failure.getFailure().status()).containsExactly(400);

@@ -145,7 +145,9 @@ public final class ShardRequestHandlers {
         outcomes -> {
           call.responseBudget
               .closeAfterReply(context.dataLane, sender.address(), reply)
-              .onSuccess(new WriteResponse(outcomes, call.latestRequestTime, addLoopLag(sender, call.queueNanos)));
+              .onSuccess(
+                  new WriteResponse(
+                      outcomes, call.latestRequestTime, addLoopLag(sender, call.queueNanos)));
         });
   }
 

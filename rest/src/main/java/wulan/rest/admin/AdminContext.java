@@ -47,7 +47,7 @@ public record AdminContext(
     MasterClient masterClient,
     Supplier<ClusterStats> clusterStats,
     BooleanSupplier hasReturningShard,
- BooleanSupplier isStarved) {
+    BooleanSupplier isStarved) {
 
   private static final long DEFAULT_TIMEOUT_NANOS = Nanos.ofSeconds(30);
 
@@ -124,7 +124,8 @@ public record AdminContext(
         clusterView,
         masterClient.bindCredential(request.getAuthorizer().findCredentialId()),
         clusterStats,
-        hasReturningShard, isStarved);
+        hasReturningShard,
+        isStarved);
   }
 
   public Lane getLane() {

@@ -15,8 +15,9 @@ import wulan.state.node.NodeInfo;
 
 /**
  * {@code GET}, {@code HEAD} and {@code OPTIONS /_ready}: tells a load balancer at once whether this
- * node serves clients. Once its {@link StartupGate} is open, that depends on its state lease, its slow mark and its share of CPU time, and it needs neither a master nor any shard. The response names no index or node,
- * because it needs no credential.
+ * node serves clients. Once its {@link StartupGate} is open, that depends on its state lease, its
+ * slow mark and its share of CPU time, and it needs neither a master nor any shard. The response
+ * names no index or node, because it needs no credential.
  */
 public final class ReadinessHandler implements RestHandler {
   public static final String PATH = "/_ready";
@@ -75,7 +76,10 @@ public final class ReadinessHandler implements RestHandler {
         status = "catching_up";
       } else {
         status =
-            context.isStarved().getAsBoolean() || shouldShedClients(node, state.nodes().values(), context.hasMaster()) ? "slow" : "ready";
+            context.isStarved().getAsBoolean()
+                    || shouldShedClients(node, state.nodes().values(), context.hasMaster())
+                ? "slow"
+                : "ready";
       }
       callback.onSuccess(
           RestResponse.ofJson(

@@ -1,7 +1,7 @@
 package wulan.runtime.network;
 
-import wulan.runtime.task.LoopLagMeter;
 import wulan.runtime.NodeIdentity;
+import wulan.runtime.task.LoopLagMeter;
 import wulan.runtime.task.Scheduler;
 
 /** One class of traffic: an event loop and its own connections to the same lane of other nodes. */
@@ -21,6 +21,10 @@ public record Lane(Scheduler scheduler, Network network, Rpc rpc, LoopLagMeter l
   }
 
   public Lane(Scheduler scheduler, Network network, NodeIdentity identity) {
-    this(scheduler, network, new Rpc(network, scheduler, identity.bootId()), new LoopLagMeter(scheduler));
+    this(
+        scheduler,
+        network,
+        new Rpc(network, scheduler, identity.bootId()),
+        new LoopLagMeter(scheduler));
   }
 }

@@ -1,9 +1,9 @@
 package wulan.coordinator.search.admission;
 
-import wulan.coordinator.admission.SurgeDetector;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import wulan.coordinator.admission.SurgeDetector;
 import wulan.runtime.Callback;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Nanos;
@@ -178,7 +178,8 @@ public final class SearchQueue {
   /** Records the time that a search of {@code index} has run, summed over its tasks. */
   public synchronized void recordRunTime(IndexUuid index, int shapeHash, long runNanos) {
     IndexQueue queue = getQueue(index);
-    surgeDetector.recordCompletion(queue.waitingEntries.size() >= BURST_CAPACITY, scheduler.getNanos());
+    surgeDetector.recordCompletion(
+        queue.waitingEntries.size() >= BURST_CAPACITY, scheduler.getNanos());
     long countedNanos = Math.min(runNanos, MAX_COUNTED_RUN_NANOS);
     queue.meanRunNanos += (countedNanos - queue.meanRunNanos) / 8;
     int slot = findShapeSlot(index, shapeHash);

@@ -90,7 +90,8 @@ public final class SearchMessages {
    *     queue
    * @param copiesFiles whether the node is the source or the target of a recovery
    * @param stateVersion the version of the cluster state whose mappings the search has used, or 0
-   * @param queueNanos the longest time that one of its tasks has waited for a thread, plus the lag of its search loop
+   * @param queueNanos the longest time that one of its tasks has waited for a thread, plus the lag
+   *     of its search loop
    */
   @TypeId(712)
   public record ShardsResponse(

@@ -121,8 +121,8 @@ public final class ShardsWork {
   }
 
   /**
-   * Returns the longest time that a task has waited behind others for a thread, plus the waits for other long
-   * tasks.
+   * Returns the longest time that a task has waited behind others for a thread, plus the waits for
+   * other long tasks.
    */
   long getQueueNanos() {
     return queueNanos.get() + yieldNanos.get();
@@ -137,7 +137,8 @@ public final class ShardsWork {
         isShort,
         () -> {
           long startNanos = scheduler.getNanos();
-          queueNanos.accumulateAndGet(Math.min(startNanos - submitNanos, maxBacklogNanos), Math::max);
+          queueNanos.accumulateAndGet(
+              Math.min(startNanos - submitNanos, maxBacklogNanos), Math::max);
           try {
             return memory.guard.runTask(usageListener, task::runTask);
           } finally {
