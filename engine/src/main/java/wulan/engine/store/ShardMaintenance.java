@@ -326,6 +326,10 @@ final class ShardMaintenance {
     }
   }
 
+  boolean isSearchedAndAwaitingMerge() {
+    return mergeScheduled.get() && !compactor.isMerging() && isIndexSearched();
+  }
+
   boolean isFlushScheduled() {
     return flushScheduled.get();
   }

@@ -69,6 +69,7 @@ final class StoreMaintenance implements Closeable {
       Executors.newSingleThreadScheduledExecutor(createThreadFactory("store-timer"));
   private volatile long tick = ShardMaintenance.SEARCH_IDLE_TICK_COUNT;
   private volatile int maxSegmentCount;
+  private volatile boolean hasWaitingSearchedShard;
   private volatile long excessGarbageBytes;
 
   StoreMaintenance(StoreLimits limits) {
@@ -92,6 +93,8 @@ final class StoreMaintenance implements Closeable {
         Duration.ofMillis(TICK_MILLIS),
         () -> {
           tick++;
+          hasWaitingSearchedShard =
+              shards.stream().anyMatch(ShardMaintenance::isSearchedAndAwaitingMerge);
           maxSegmentCount =
               shards.stream().mapToInt(ShardMaintenance::getSegmentCount).max().orElse(0);
           excessGarbageBytes =
@@ -155,9 +158,9 @@ final class StoreMaintenance implements Closeable {
     return maxSegmentCount > MAX_SEGMENT_COUNT;
   }
 
-  /** Returns whether they are near that, so that idle processors alone do not suffice. */
+  /** Returns whether they are near that, or a searched shard waits for a merge thread. */
   boolean hasMergeLag() {
-    return maxSegmentCount > MAX_SEGMENT_COUNT * 3 / 4;
+    return maxSegmentCount > MAX_SEGMENT_COUNT * 3 / 4 || hasWaitingSearchedShard;
   }
 
   long getExcessGarbageBytes() {

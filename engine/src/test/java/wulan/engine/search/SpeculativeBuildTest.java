@@ -12,6 +12,8 @@ import java.util.function.IntFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.store.LuceneStoreProvider;
 import wulan.engine.store.TestIndices;
@@ -32,6 +34,7 @@ class SpeculativeBuildTest {
 
   private final RandomSearches documents = new RandomSearches(new SplittableRandom(1));
   private IntFunction<String> sourceGenerator = _ -> documents.generateDocument();
+  private long tailBudgetBytes = 256 << 20;
   private LuceneStoreProvider provider;
   private SearchedGroup group;
 
@@ -44,7 +47,7 @@ class SpeculativeBuildTest {
     SharedLimits limits =
         new SharedLimits(
             mergeHeapBytes,
-            256 << 20,
+            tailBudgetBytes,
             500,
             Long.MAX_VALUE,
             writeBytesPerSearch,
@@ -109,6 +112,23 @@ class SpeculativeBuildTest {
 
     waitUntil(() -> computeStats().dropCount() > dropCount);
     assertFirstSearchIsServed();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void takesOverHalfOfTheTailBudgetOnlyOnceItIsSearched(boolean isSearched) throws IOException {
+    tailBudgetBytes = 4 << 20;
+    loadGroup(64 << 20, Long.MAX_VALUE, 1_000_000);
+    waitUntil(() -> computeStats().shardCount() == SHARD_COUNT);
+    if (isSearched) {
+      assertFirstSearchIsServed();
+    }
+
+    for (int id = 0; id < 70 * SHARD_COUNT; id++) {
+      group.applyEdit(id % SHARD_COUNT, "long" + id, "{\"seller\":\"" + "s".repeat(10_000) + "\"}");
+    }
+
+    assertThat(computeStats().shardCount() == SHARD_COUNT).isEqualTo(isSearched);
   }
 
   @Test

@@ -318,9 +318,13 @@ public final class SharedIndex {
     node.addHeapBytes(byteCount);
   }
 
-  /** Returns whether a member can keep {@code byteCount} of writes until its next refresh. */
+  /**
+   * Returns whether a member can keep {@code byteCount} of writes until its next refresh. A
+   * speculative build leaves half of the heap to the indexes that are searched.
+   */
   boolean canBuffer(long byteCount) {
-    return byteCount <= limits.tailBudgetBytes() / 4 && !node.isOverTailLimit();
+    return byteCount <= limits.tailBudgetBytes() / 4
+        && !(isSpeculative() ? node.isOverHalfTailLimit() : node.isOverTailLimit());
   }
 
   /** Returns whether a document whose indexing takes up to {@code byteCount} fits in a tail. */
