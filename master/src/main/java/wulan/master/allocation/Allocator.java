@@ -62,7 +62,7 @@ public final class Allocator implements MasterComponent {
     rules = new PlacementRules(context, tracker);
     DemandAssessor assessor = new DemandAssessor(tracker, rules, scheduler);
     TargetSelector selector = new TargetSelector(tracker, rules, scheduler.getRandom());
-    model = new LoadModel(tracker, rules, searchLoads, scheduler);
+    model = new LoadModel(tracker, rules, searchLoads);
     GroupPlanner planner = new GroupPlanner(tracker, rules, model, scheduler);
     GroupTargetSelector groupSelector = new GroupTargetSelector(tracker, rules, model, scheduler);
     vacancies = new Vacancies(tracker);
@@ -148,9 +148,7 @@ public final class Allocator implements MasterComponent {
     if (periodic) {
       runPeriodicChecks();
     }
-    if (!copyScheduler.hasQueuedRecoveries()) {
-      rebalancer.startMoves(scheduler.getNanos());
-    }
+    rebalancer.startMoves(copyScheduler.hasQueuedRecoveries(), scheduler.getNanos());
   }
 
   /** The tracker is outdated while the gate is closed, so the sender repeats its query. */
@@ -166,13 +164,20 @@ public final class Allocator implements MasterComponent {
     condition.updateCondition();
     tracker.markBlockedShardsDirty();
     rebalancer.drainFullDisks();
-    if (searchLoads.advanceWindow(rules.getAvailableNodes().size(), nowNanos)) {
-      planDue = true; // Loads, disk usage and backoffs change without a new state version.
+    int nodeCount = rules.getAvailableNodes().size();
+    // Loads, disk usage and backoffs change without a new state version.
+    boolean windowEnded = searchLoads.advanceWindow(nodeCount, nowNanos);
+    planDue |= windowEnded;
+    pacer.advanceWindow(nodeCount, nowNanos);
+    if (searchLoads.isMeasurementPending(nodeCount, nowNanos)) {
+      return;
     }
-    pacer.advanceWindow(rules.getAvailableNodes().size(), nowNanos);
-    if (!copyScheduler.hasQueuedRecoveries()
-        && !searchLoads.isMeasurementPending(rules.getAvailableNodes().size(), nowNanos)
-        && (state.version() != plannedVersion || planDue)) {
+    if (copyScheduler.hasQueuedRecoveries()) {
+      if (windowEnded) {
+        reservations.updateModel();
+        rebalancer.planSplits(nowNanos);
+      }
+    } else if (planDue || state.version() != plannedVersion) {
       plannedVersion = state.version();
       planDue = false;
       reservations.updateModel();

@@ -30,10 +30,10 @@ final class ClusterCondition {
 
   void recordReport(TrackedNode node, CapacityReport report) {
     recordDelay(node, report.medianSearchNanos());
-    long nowNanos = context.getScheduler().getNanos();
-    if (report.medianSearchNanos() >= OVERLOAD_DELAY_NANOS && !node.isCold(nowNanos)) {
-      node.saturatedUntilNanos = nowNanos + 2 * CapacityReport.INTERVAL_NANOS;
-    }
+    long searchNanos =
+        node.isCold(context.getScheduler().getNanos()) ? 0 : report.medianSearchNanos();
+    node.sustainedSearchNanos = Math.min(node.latestSearchNanos, searchNanos);
+    node.latestSearchNanos = searchNanos;
   }
 
   /** Examines every node. */

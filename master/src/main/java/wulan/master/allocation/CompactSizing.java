@@ -25,6 +25,9 @@ record CompactSizing(int minGroupCount, int maxGroupCount) {
   /** Load multiplies the group count by at most this. */
   private static final int MAX_SPLIT_FACTOR = 8;
 
+  /** Slow searches lead to this many groups, even if the estimate says that none would help. */
+  private static final int SATURATED_GROUP_COUNT = 8;
+
   /** With fewer nodes than this for each copy set, an index is spread over all of them. */
   private static final int MIN_NODES_PER_COPY_SET = 5;
 
@@ -64,13 +67,13 @@ record CompactSizing(int minGroupCount, int maxGroupCount) {
     double shardCount = index.shardCount();
     // Halving a group whose requests cost more than its copies relieves its node by under a
     // quarter, and doubles those requests.
-    double minSplitSize = saturated ? 0 : load.computeRequestCost(copyCount);
+    double minSplitSize = load.computeRequestCost(copyCount);
     int minCount =
         findGroupCount(
             index,
             nodeCount,
             count ->
-                shardCount / count < minSplitSize
+                (shardCount / count < minSplitSize && !(saturated && count < SATURATED_GROUP_COUNT))
                     || load.computeGroupLoad(shardCount / count, copyCount) <= maxGroupLoad);
     int maxCount =
         findGroupCount(

@@ -75,7 +75,8 @@ final class GroupReservations {
       if (!modelCurrent) {
         updateModel();
       }
-      int maxSize = addsCopySet ? selectNewGroupSize(group.index) : members.size();
+      int maxSize =
+          addsCopySet ? selectNewGroupSize(group.index) : selectKeptGroupSize(group.index, members.size());
       selector
           .selectTargets(group.index, members, maxSize)
           .forEach(
@@ -270,6 +271,12 @@ final class GroupReservations {
     }
     int size = Math.max(medianSize, sizing.mergeUpTo());
     return sizing.copyLoad() > 0 ? size : Math.min(size, sizing.getTargetSize());
+  }
+
+  /** A compact group that has overloaded its node would overload the next one too. */
+  private int selectKeptGroupSize(IndexUuid index, int size) {
+    int targetSize = model.getSizing(index).getTargetSize();
+    return tracker.isCompact(index) && 2 * size >= 3 * targetSize ? targetSize : size;
   }
 
   /** Returns the copies that {@code shard} will have once its reserved recoveries have finished. */

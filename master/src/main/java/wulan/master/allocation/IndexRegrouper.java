@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import wulan.master.allocation.MovePlan.Priority;
 import wulan.runtime.IndexUuid;
 import wulan.state.index.IndexMetadata;
 
@@ -53,9 +54,10 @@ final class IndexRegrouper {
   private final LoadModel model;
   private final GroupPlanner planner;
   private final MovePlan plan;
+  private final Vacancies vacancies;
   private final long nowNanos;
 
-  /** The indices that may be planned anew, the busiest first. */
+  /** The indices that have copies, the busiest first. */
   private final List<IndexUuid> indices;
 
   private final Map<IndexUuid, Integer> maxGroupSizes = new HashMap<>();
@@ -67,13 +69,14 @@ final class IndexRegrouper {
       LoadModel model,
       GroupPlanner planner,
       MovePlan plan,
-      Set<IndexUuid> skippedIndices,
+      Vacancies vacancies,
       long nowNanos) {
     this.tracker = tracker;
     this.rules = rules;
     this.model = model;
     this.planner = planner;
     this.plan = plan;
+    this.vacancies = vacancies;
     this.nowNanos = nowNanos;
     for (TrackedNode node : tracker.getNodes()) {
       node.groups.forEach(
@@ -84,7 +87,7 @@ final class IndexRegrouper {
     }
     indices =
         model.getSizings().keySet().stream()
-            .filter(index -> nodeCounts.containsKey(index) && !skippedIndices.contains(index))
+            .filter(nodeCounts::containsKey)
             .sorted(Comparator.comparingDouble(index -> -model.getSizing(index).copyLoad()))
             .toList();
   }
@@ -98,7 +101,7 @@ final class IndexRegrouper {
       }
       // The zones may not allow an index on nearly all nodes.
       for (int count = sizing.minGroupCount(); isOversized(index, count); count--) {
-        if (!isMovable(index) || regroupIndex(index, count, true)) {
+        if (!isMovable(index) || regroupIndex(index, count, Priority.SPLIT)) {
           break;
         }
       }
@@ -117,9 +120,10 @@ final class IndexRegrouper {
                 .filter(rate -> rate > 0)
                 .average()
                 .orElse(Double.POSITIVE_INFINITY);
+    Set<IndexUuid> unsettledIndices = vacancies.listUnsettledIndices();
     for (IndexUuid index : indices) {
       CompactSizing sizing = model.getSizing(index).compact();
-      if (allowedCount <= 0
+      if (allowedCount <= 0 || unsettledIndices.contains(index)
           || sizing == null
           || !isSpread(index)
           || model.getSearchRate(index) < minSearchRate
@@ -132,7 +136,7 @@ final class IndexRegrouper {
       Shape shape = describeIndex(index);
       int count = shape.isMirrored() ? sizing.maxGroupCount() : sizing.minGroupCount();
       if ((!shape.isMirrored() || count < shape.shardCounts.size())
-          && regroupIndex(index, count, false)) {
+          && regroupIndex(index, count, Priority.NORMAL)) {
         allowedCount--;
       }
     }
@@ -170,7 +174,7 @@ final class IndexRegrouper {
           && 2 * Shape.describeShape(targetsByShard).getMaxSharedCount()
               <= describeIndex(index).getMaxSharedCount()) {
         LOG.info("spreading index [{}] over a grid, because its shards grew", metadata.name());
-        moveCopies(index, targetsByShard, true);
+        moveCopies(index, targetsByShard, Priority.SPREAD);
         // A copy that stays has no reservation.
         for (TrackedShard shard : tracker.getShards(index)) {
           targetsByShard.get(shard.id.number()).stream()
@@ -220,13 +224,13 @@ final class IndexRegrouper {
   }
 
   /** Returns false if the zones or disks do not allow {@code groupCount} groups. */
-  private boolean regroupIndex(IndexUuid index, int groupCount, boolean urgent) {
+  private boolean regroupIndex(IndexUuid index, int groupCount, Priority priority) {
     IndexMetadata metadata = tracker.getMetadata(index);
     List<List<TrackedNode>> targetsByShard = planCompact(metadata, groupCount);
     if (targetsByShard == null) {
       return false;
     }
-    moveCopies(index, targetsByShard, urgent);
+    moveCopies(index, targetsByShard, priority);
     if (plan.hasMoves(index)) {
       LOG.info("regrouping index [{}] into {} groups a copy set", metadata.name(), groupCount);
     }
@@ -243,7 +247,8 @@ final class IndexRegrouper {
   }
 
   /** Copies stay in their zone where they can, so the moves of a shard are allowed in any order. */
-  private void moveCopies(IndexUuid index, List<List<TrackedNode>> targetsByShard, boolean urgent) {
+  private void moveCopies(IndexUuid index, List<List<TrackedNode>> targetsByShard, Priority priority) {
+    vacancies.forgetIndex(index);
     for (TrackedShard shard : tracker.getShards(index)) {
       List<TrackedNode> sources = new ArrayList<>(listNodes(shard));
       List<TrackedNode> targets = new ArrayList<>(targetsByShard.get(shard.id.number()));
@@ -258,7 +263,7 @@ final class IndexRegrouper {
           if (source != null) {
             sources.remove(source);
             targets.remove(target);
-            plan.addMove(new MovePlan.Move(shard.id, source, target, urgent));
+            plan.addMove(new MovePlan.Move(shard.id, source, target, priority));
           }
         }
       }

@@ -3,14 +3,13 @@ package wulan.master.allocation;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.IndexUuid;
-import wulan.runtime.task.Scheduler;
+import wulan.runtime.Nanos;
 import wulan.state.admin.ReplicaAdviceRequest.Advice;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexSettings;
@@ -37,6 +36,12 @@ final class LoadModel {
   /** Less load than this is not worth any move. */
   private static final double NEGLIGIBLE_LOAD = 0.1;
 
+  /** A node is saturated if half of its searches take this long. */
+  private static final long MIN_SATURATED_NANOS = Nanos.ofMillis(20);
+
+  /** They must also take this multiple of those of the median node. */
+  private static final int MIN_SATURATED_FACTOR = 3;
+
   /** A compact group may take this share of the median disk. */
   private static final double MAX_GROUP_DISK_SHARE = 0.1;
 
@@ -58,7 +63,6 @@ final class LoadModel {
   private final PlacementTracker tracker;
   private final PlacementRules rules;
   private final SearchLoads searchLoads;
-  private final Scheduler scheduler;
   private final Map<IndexUuid, GroupSizing> sizings = new TreeMap<>();
   private Layout layout = Layout.GRID;
   private int nodeCount = 1;
@@ -74,12 +78,10 @@ final class LoadModel {
   LoadModel(
       PlacementTracker tracker,
       PlacementRules rules,
-      SearchLoads searchLoads,
-      Scheduler scheduler) {
+      SearchLoads searchLoads) {
     this.tracker = tracker;
     this.rules = rules;
     this.searchLoads = searchLoads;
-    this.scheduler = scheduler;
   }
 
   /**
@@ -214,9 +216,7 @@ final class LoadModel {
       // Once an index is on half of the nodes, further copies hardly spread its load.
       int groupCount = Math.ceilDiv(index.shardCount(), computeSmallestSize(index));
       int neededCount = copyCount;
-      while (getSearchRate(index.uuid()) > 0
-          && 2 * neededCount * groupCount <= nodeCount
-          && computeSmallestLoad(index, neededCount) > computeAdvisedLoad(index, neededCount)) {
+      while (2 * neededCount * groupCount <= nodeCount && needsMoreCopies(index, neededCount)) {
         neededCount++;
       }
       if (neededCount > copyCount) {
@@ -296,17 +296,20 @@ final class LoadModel {
             index, nodeCount, load, maxGroupLoad, settledMeanLoad, saturated));
   }
 
-  /** Returns the indices most of whose nodes search too slowly, unless most of all nodes do. */
+  /** Returns the indices most of whose nodes search slowly, and far slower than the others. */
   private Set<IndexUuid> findSaturatedIndices() {
+    List<TrackedNode> nodes = rules.getAvailableNodes();
+    long[] latencies =
+        nodes.stream().mapToLong(node -> node.sustainedSearchNanos).sorted().toArray();
+    long typicalNanos = nodes.isEmpty() ? 0 : latencies[(nodes.size() - 1) / 2];
+    long minNanos = Math.max(MIN_SATURATED_NANOS, MIN_SATURATED_FACTOR * typicalNanos);
     Map<IndexUuid, Integer> majorities = new HashMap<>();
-    int clusterMajority = 0;
-    for (TrackedNode node : rules.getAvailableNodes()) {
-      int vote = scheduler.getNanos() < node.saturatedUntilNanos ? 1 : -1;
-      clusterMajority += vote;
+    for (TrackedNode node : nodes) {
+      int vote = node.sustainedSearchNanos >= minNanos ? 1 : -1;
       node.groups.keySet().forEach(index -> majorities.merge(index, vote, Integer::sum));
     }
     majorities.values().removeIf(majority -> majority <= 0);
-    return clusterMajority > 0 ? Set.of() : new HashSet<>(majorities.keySet());
+    return majorities.keySet();
   }
 
   /** Measured writes resize only compact indices, because a bulk load ends before large moves. */
@@ -325,10 +328,15 @@ final class LoadModel {
         * Math.min(1, MAX_FAILOVER_LOAD * Math.max(1, copyCount - 1) / MAX_GROUP_LOAD);
   }
 
-  private double computeAdvisedLoad(IndexMetadata index, int copyCount) {
-    return tracker.isCompact(index.uuid())
-        ? settledMeanLoad * getOverloadFactor()
-        : computeMaxLoad(copyCount);
+  private boolean needsMoreCopies(IndexMetadata index, int copyCount) {
+    IndexLoad load = findLoad(index);
+    if (load == null || !tracker.isCompact(index.uuid())) {
+      return computeSmallestLoad(index, copyCount) > computeMaxLoad(copyCount);
+    }
+    // Further copies take none of a group's writes.
+    return new IndexLoad(load.searchesPerSecond(), load.documentsPerShard(), 0)
+            .computeGroupLoad(computeSmallestSize(index), copyCount)
+        > settledMeanLoad * getOverloadFactor();
   }
 
   /**

@@ -25,13 +25,20 @@ import wulan.runtime.ShardId;
  * node's load is lowered by as much as its share exceeds the mean, so all loads compare directly.
  */
 final class MovePlan {
-  /**
-   * Relocates one copy.
-   *
-   * @param urgent whether waiting would overload a node or make the move larger, so that it also
-   *     starts on a cold or overloaded cluster
-   */
-  record Move(ShardId shardId, TrackedNode source, TrackedNode target, boolean urgent) {}
+  /** Relocates one copy. */
+  record Move(ShardId shardId, TrackedNode source, TrackedNode target, Priority priority) {}
+
+  /** What a move waits for, in the order in which moves start. None starts on a red cluster. */
+  enum Priority {
+    /** Relieves a node, whose overload can itself cause rebuilds, so it waits for nothing. */
+    SPLIT,
+
+    /** Becomes larger while it waits, so it waits only for the queued recoveries. */
+    SPREAD,
+
+    /** Can also wait for a cold or overloaded cluster. */
+    NORMAL
+  }
 
   /**
    * No move takes a node above this multiple of its share of the copies, or a compact group more.
@@ -313,7 +320,7 @@ final class MovePlan {
   }
 
   void moveShards(List<TrackedShard> shards, TrackedNode source, TrackedNode target) {
-    shards.forEach(shard -> addMove(new Move(shard.id, source, target, false)));
+    shards.forEach(shard -> addMove(new Move(shard.id, source, target, Priority.NORMAL)));
   }
 
   /** An idle host adds nothing to the load that one of its nodes can take. */

@@ -6,8 +6,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import wulan.master.allocation.MovePlan.Priority;
 import wulan.runtime.ShardId;
 import wulan.state.ClusterState;
 import wulan.state.settings.ClusterSettings;
@@ -69,23 +71,18 @@ final class Rebalancer {
    * Plans a round for the nodes that have no move pending. Takes time linear in the group count.
    */
   void planMoves(long nowNanos) {
-    if (!isEnabled() || condition.isRed() || rules.getAvailableNodes().size() < 2) {
+    MovePlan plan = startPlan(nowNanos);
+    if (plan == null) {
       return;
     }
-    Set<ShardId> refilledShards = vacancies.listRefilledShards();
-    pendingMoves.removeIf(
-        move ->
-            tracker.findShard(move.shardId()) == null || refilledShards.contains(move.shardId()));
-    MovePlan plan = new MovePlan(tracker, rules, model, pendingMoves, nowNanos);
+    // A split precedes the refills, which would restore the groups that it divides.
+    IndexRegrouper regrouper = createRegrouper(plan, nowNanos);
+    regrouper.planSplits();
+    regrouper.planGrids();
     GroupResizer resizer = new GroupResizer(tracker, plan);
     NodeBalancer balancer = new NodeBalancer(plan);
     vacancies.planRefills(plan, nowNanos);
     vacancies.planGathering(new GroupGatherer(tracker, groupSelector, plan));
-    IndexRegrouper regrouper =
-        new IndexRegrouper(
-            tracker, rules, model, planner, plan, vacancies.listUnsettledIndices(), nowNanos);
-    regrouper.planSplits();
-    regrouper.planGrids();
     // Evening out the nodes that have taken over copies would be undone after a replacement.
     boolean complete = vacancies.getCount() == 0;
     regrouping &= !pendingMoves.isEmpty();
@@ -103,20 +100,47 @@ final class Rebalancer {
     if (complete) {
       balancer.planCountMoves(false);
     }
+    finishPlan(plan);
+  }
+
+  /** Plans only the moves that may start while recoveries are queued. */
+  void planSplits(long nowNanos) {
+    MovePlan plan = startPlan(nowNanos);
+    if (plan != null) {
+      createRegrouper(plan, nowNanos).planSplits();
+      finishPlan(plan);
+    }
+  }
+
+  private @Nullable MovePlan startPlan(long nowNanos) {
+    if (!isEnabled() || condition.isRed() || rules.getAvailableNodes().size() < 2) {
+      return null;
+    }
+    Set<ShardId> refilledShards = vacancies.listRefilledShards();
+    pendingMoves.removeIf(
+        move ->
+            tracker.findShard(move.shardId()) == null || refilledShards.contains(move.shardId()));
+    return new MovePlan(tracker, rules, model, pendingMoves, nowNanos);
+  }
+
+  private IndexRegrouper createRegrouper(MovePlan plan, long nowNanos) {
+    return new IndexRegrouper(tracker, rules, model, planner, plan, vacancies, nowNanos);
+  }
+
+  private void finishPlan(MovePlan plan) {
     int newMoveCount = plan.getMoves().size() - pendingMoves.size();
     if (newMoveCount > 0) {
       LOG.info("rebalancing {} shard copies to even out load and copy counts", newMoveCount);
     }
     pendingMoves.clear();
     pendingMoves.addAll(plan.getMoves());
-    pendingMoves.sort(Comparator.comparing(move -> !move.urgent()));
+    pendingMoves.sort(Comparator.comparing(MovePlan.Move::priority));
   }
 
   /**
-   * Starts the pending moves that fit in the pace and in the recovery limit, of which only urgent
-   * ones take more than half, and drops obsolete ones.
+   * Starts the pending moves that fit in the pace and in the recovery limit, of which normal ones take half, and drops obsolete ones.
    */
-  void startMoves(long nowNanos) {
+  void startMoves(boolean hasQueuedRecoveries, long nowNanos) {
     if (pendingMoves.isEmpty()) {
       return;
     }
@@ -126,13 +150,17 @@ final class Rebalancer {
     if (condition.isRed()) {
       return;
     }
-    boolean onlyUrgent = regrouping && !condition.allowsRegrouping();
+    Priority lowestPriority =
+        hasQueuedRecoveries
+            ? Priority.SPLIT
+            : regrouping && !condition.allowsRegrouping() ? Priority.SPREAD : Priority.NORMAL;
     int limit = ClusterSettings.NODE_CONCURRENT_RECOVERIES.getValue(tracker.getState());
     pendingMoves.removeIf(
         move ->
-            (move.urgent() || !onlyUrgent)
+            move.priority().compareTo(lowestPriority) <= 0
                 && pacer.hasPermit(nowNanos)
-                && !keepOrStartMove(move, move.urgent() ? limit : Math.ceilDiv(limit, 2)));
+                && !keepOrStartMove(
+                    move, move.priority() == Priority.NORMAL ? Math.ceilDiv(limit, 2) : limit));
   }
 
   /** Returns whether {@code move} still has to wait. */

@@ -33,8 +33,11 @@ final class TrackedNode {
   long coldUntilNanos = Long.MIN_VALUE;
   long overloadedUntilNanos = Long.MIN_VALUE;
 
-  /** Until then, its searches count as too slow, although it is warm. */
-  long saturatedUntilNanos = Long.MIN_VALUE;
+  /** The median latency of its searches in its last report; 0 while it is cold. */
+  long latestSearchNanos;
+
+  /** The lower one of the last two such medians. */
+  long sustainedSearchNanos;
 
   boolean excluded;
 

@@ -134,6 +134,14 @@ final class Vacancies {
     return indices;
   }
 
+  /** Keeps a refill from restoring a group of the former layout of {@code index}. */
+  void forgetIndex(IndexUuid index) {
+    for (Vacancy vacancy : vacancies.values()) {
+      vacancy.partnersByShard.keySet().removeIf(shardId -> shardId.index().equals(index));
+      vacancy.scatteredIndices.remove(index);
+    }
+  }
+
   /** Returns the shards that have yet to move to a replacement. */
   Set<ShardId> listRefilledShards() {
     return vacancies.values().stream()

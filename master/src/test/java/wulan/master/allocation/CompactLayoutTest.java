@@ -18,6 +18,7 @@ import wulan.runtime.NodeId;
 import wulan.state.ClusterState;
 import wulan.state.index.IndexSettings;
 import wulan.state.node.NodeInfo;
+import wulan.state.settings.ClusterSettings;
 import wulan.state.shard.ShardCopy;
 
 /** The groups of indices with small shards, from their creation until their shards have grown. */
@@ -73,6 +74,52 @@ class CompactLayoutTest {
   }
 
   @Test
+  void splitDoesNotWaitForTheQueuedRebuildsOfOtherIndices() {
+    master.addNodes(60, 3);
+    List<IndexUuid> indices = createIndices(6, 1);
+    master.putClusterSetting(ClusterSettings.NODE_CONCURRENT_RECOVERIES.key(), 1);
+    master.setOnline(List.of(findHolder(indices.getLast())), false);
+    master.runSeconds(60);
+
+    new ZipfTraffic(indices.subList(0, 1), SMALL_SHARD_SIZE, 5_000).runSeconds(master, 40);
+
+    assertThat(listNodeSets(indices.getFirst()).stream().flatMap(Set::stream).distinct())
+        .hasSizeGreaterThan(6);
+    assertThat(requireNonNull(master.getState().getIndex(indices.getLast())).shards())
+        .as("the rebuild continues")
+        .anyMatch(shard -> shard.copies().size() == 3);
+  }
+
+  @Test
+  void busyGroupIsRebuiltInPartsAndDoesNotReturnWhole() {
+    master.addNodes(60, 3);
+    List<IndexUuid> indices = createIndices(1, 1);
+    ZipfTraffic traffic = new ZipfTraffic(indices, SMALL_SHARD_SIZE, 5_000);
+    List<NodeInfo> lostNodes = List.of(findHolder(indices.getFirst()));
+
+    master.setOnline(lostNodes, false);
+    traffic.runUntilSettled(master);
+    assertGroupCount(indices.getFirst(), 8);
+    assertThat(master.recoveryCount).as("the split alone moves 150 copies").isLessThan(180);
+
+    master.setOnline(lostNodes, true);
+    master.recoveryCount = 0;
+    traffic.runUntilSettled(master);
+    assertThat(master.recoveryCount).isZero();
+  }
+
+  @Test
+  void evenlySlowClusterSplitsNoIndex() {
+    master.addNodes(20, 3);
+    List<IndexUuid> indices = createIndices(6, 1);
+    master.medianSearchNanos = Nanos.ofSeconds(1);
+
+    new ZipfTraffic(indices, 500, 1_250).runSeconds(master, 200);
+
+    assertThat(master.recoveryCount).isZero();
+  }
+
+  @Test
   void neitherANightNorAnElectionUndoesASplit() {
     TrafficCluster cluster = TrafficCluster.createCluster(master, 60, 1, SMALL_SHARD_SIZE);
     List<IndexUuid> indices = cluster.traffic().indices();
@@ -112,7 +159,7 @@ class CompactLayoutTest {
     master.slowNodeIds.clear();
     traffic.runUntilSettled(master);
 
-    assertGroupCount(indices.getFirst(), 10);
+    assertGroupCount(indices.getFirst(), 8);
   }
 
   @ParameterizedTest
@@ -163,9 +210,7 @@ class CompactLayoutTest {
     master.setShardBytes(30 << 20);
     List<IndexUuid> indices = createIndices(6, 1);
     ZipfTraffic traffic = new ZipfTraffic(indices, 500, 1_250);
-    NodeInfo lostNode =
-        requireNonNull(
-            master.getState().getNode(listNodeSets(indices.get(2)).getFirst().iterator().next()));
+    NodeInfo lostNode = findHolder(indices.get(2));
     long copyCount = Placements.countCopies(master.getState(), lostNode);
 
     master.setOnline(List.of(lostNode), false);
@@ -254,6 +299,12 @@ class CompactLayoutTest {
     assertThat(Placements.isComplete(master.getState())).isTrue();
     assertThat(listNodeSets(index)).hasSize(expectedCount);
     assertThat(listNodeSets(index).stream().flatMap(Set::stream)).doesNotHaveDuplicates();
+  }
+
+  private NodeInfo findHolder(IndexUuid index) {
+    ClusterState state = master.getState();
+    ShardCopy copy = requireNonNull(state.getIndex(index)).shards().getFirst().copies().getFirst();
+    return requireNonNull(state.getNode(copy.nodeId()));
   }
 
   private List<Set<NodeId>> listNodeSets(IndexUuid index) {
