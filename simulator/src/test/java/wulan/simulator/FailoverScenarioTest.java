@@ -24,7 +24,6 @@ import wulan.state.ClusterState;
 import wulan.state.index.IndexMetadata;
 import wulan.state.node.MarkShuttingDownRequest;
 import wulan.state.settings.ClusterSettings;
-import wulan.state.settings.Settings;
 import wulan.state.shard.ShardRouting;
 
 /**
@@ -277,7 +276,8 @@ class FailoverScenarioTest {
   private void createIndex(String name, int replicaCount) {
     checked.admin.createIndex(
         cluster.listMasters().getFirst().getProcess(),
-        checked.admin.describeIndex(name, 48, replicaCount, Settings.EMPTY),
+        checked.admin.describeIndex(
+            name, 48, replicaCount, SteadyLoad.spreadCopies(48 * (1 + replicaCount), 12)),
         indices::add);
     checked.waitUntilGreen(_ -> true);
     simulation.runFor(Nanos.ofSeconds(5));

@@ -57,7 +57,7 @@ class SlowNodeScenarioTest {
     checked.waitUntilGreen(_ -> true);
     checked.admin.createIndex(
         cluster.listMasters().getFirst().getProcess(),
-        checked.admin.describeIndex("listings", 48, 1, Settings.EMPTY),
+        checked.admin.describeIndex("listings", 48, 1, SteadyLoad.spreadCopies(96, 12)),
         indices::add);
     checked.waitUntilGreen(_ -> true);
     runSeconds(15);
@@ -255,7 +255,8 @@ class SlowNodeScenarioTest {
               "periodic",
               48,
               1,
-              Settings.EMPTY.withSetting("index.refresh_interval", refreshInterval)),
+              SteadyLoad.spreadCopies(96, 12)
+                  .withSetting("index.refresh_interval", refreshInterval)),
           indices::addFirst);
       checked.waitUntilGreen(_ -> true);
       runSeconds(15);
@@ -318,7 +319,7 @@ class SlowNodeScenarioTest {
   void indexWithoutReplicasNeitherTurnsRedNorDelaysTheFailoverOfOtherIndices() {
     checked.admin.createIndex(
         cluster.listMasters().getFirst().getProcess(),
-        checked.admin.describeIndex("unreplicated", 12, 0, Settings.EMPTY),
+        checked.admin.describeIndex("unreplicated", 12, 0, SteadyLoad.spreadCopies(12, 12)),
         indices::add);
     checked.waitUntilGreen(_ -> true);
     SimulatedNode isolated = dataNodes.getLast();

@@ -11,7 +11,9 @@ import wulan.simulator.cluster.SimulatedNode;
 import wulan.simulator.history.WriteCall;
 import wulan.state.ClusterState;
 import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexSettings;
 import wulan.state.node.NodeInfo;
+import wulan.state.settings.Settings;
 import wulan.state.shard.ShardCopy;
 import wulan.state.shard.ShardRouting;
 
@@ -43,6 +45,11 @@ final class SteadyLoad {
     this.observedState = checked.checker.getLatestState();
     checked.simulation.addInvariant(this::observeState);
     sendWrite();
+  }
+
+  /** Returns the settings of an index with copies on every node, so that any fault affects it. */
+  static Settings spreadCopies(int copyCount, int nodeCount) {
+    return Settings.EMPTY.withSetting(IndexSettings.GROUP_SIZE.key(), copyCount / nodeCount);
   }
 
   void stopLoad() {

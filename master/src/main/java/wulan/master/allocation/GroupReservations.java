@@ -76,7 +76,9 @@ final class GroupReservations {
         updateModel();
       }
       int maxSize =
-          addsCopySet ? selectNewGroupSize(group.index) : selectKeptGroupSize(group.index, members.size());
+          addsCopySet
+              ? selectNewGroupSize(group.index)
+              : selectKeptGroupSize(group.index, members.size());
       selector
           .selectTargets(group.index, members, maxSize)
           .forEach(

@@ -123,7 +123,8 @@ final class IndexRegrouper {
     Set<IndexUuid> unsettledIndices = vacancies.listUnsettledIndices();
     for (IndexUuid index : indices) {
       CompactSizing sizing = model.getSizing(index).compact();
-      if (allowedCount <= 0 || unsettledIndices.contains(index)
+      if (allowedCount <= 0
+          || unsettledIndices.contains(index)
           || sizing == null
           || !isSpread(index)
           || model.getSearchRate(index) < minSearchRate
@@ -247,7 +248,8 @@ final class IndexRegrouper {
   }
 
   /** Copies stay in their zone where they can, so the moves of a shard are allowed in any order. */
-  private void moveCopies(IndexUuid index, List<List<TrackedNode>> targetsByShard, Priority priority) {
+  private void moveCopies(
+      IndexUuid index, List<List<TrackedNode>> targetsByShard, Priority priority) {
     vacancies.forgetIndex(index);
     for (TrackedShard shard : tracker.getShards(index)) {
       List<TrackedNode> sources = new ArrayList<>(listNodes(shard));

@@ -75,10 +75,7 @@ final class LoadModel {
   private double meanCompactCopyCount;
   private double meanProcessorCount = 1;
 
-  LoadModel(
-      PlacementTracker tracker,
-      PlacementRules rules,
-      SearchLoads searchLoads) {
+  LoadModel(PlacementTracker tracker, PlacementRules rules, SearchLoads searchLoads) {
     this.tracker = tracker;
     this.rules = rules;
     this.searchLoads = searchLoads;

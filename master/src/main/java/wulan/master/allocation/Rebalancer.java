@@ -138,7 +138,8 @@ final class Rebalancer {
   }
 
   /**
-   * Starts the pending moves that fit in the pace and in the recovery limit, of which normal ones take half, and drops obsolete ones.
+   * Starts the pending moves that fit in the pace and in the recovery limit, of which normal ones
+   * take half, and drops obsolete ones.
    */
   void startMoves(boolean hasQueuedRecoveries, long nowNanos) {
     if (pendingMoves.isEmpty()) {
