@@ -2,7 +2,6 @@ package wulan.rest.http;
 
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import wulan.runtime.Nanos;
 
 /**
  * Starts the requests of one connection, at once or with the next {@link RequestBatch}. A
@@ -28,8 +27,11 @@ final class ConnectionPacer {
           "/{index}/_source/{id}",
           "/{index}/_update/{id}");
 
-  /** A request within this time of the previous response adds 1 to the connection's score. */
-  private static final long MAX_SEQUENTIAL_GAP_NANOS = Nanos.ofMillis(2);
+  /**
+   * A request within this time of the previous response adds 1 to the connection's score. The loop
+   * reads even an immediate request only at its next tick.
+   */
+  private static final long MAX_SEQUENTIAL_GAP_NANOS = RequestPacer.MAX_TICK_NANOS * 3 / 2;
 
   /** A later request subtracts this, because a busy pool often reuses a connection at once. */
   private static final int LONG_GAP_PENALTY = 5;

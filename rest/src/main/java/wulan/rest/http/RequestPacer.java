@@ -43,7 +43,7 @@ public final class RequestPacer {
   private static final long MAX_INTERVAL_NANOS = Nanos.ofMillis(100);
 
   /** While requests are paced, an event loop wakes about this often, which each hop waits for. */
-  private static final long MAX_TICK_NANOS = Nanos.ofMillis(3);
+  static final long MAX_TICK_NANOS = Nanos.ofMillis(3);
 
   private final LongSupplier wallClock;
   private volatile long maxIntervalNanos;

@@ -135,10 +135,11 @@ class PacedConnectionTest {
   void startsTheRequestsOfASequentialConnectionAtOnce() {
     ConnectionPacer connection = new ConnectionPacer(pacer, batch);
 
-    assertThat(countWaitingRequests(connection, 100, Nanos.ofMillis(1))).isZero();
+    assertThat(countWaitingRequests(connection, 100, RequestPacer.MAX_TICK_NANOS)).isZero();
     assertThat(countWaitingRequests(connection, 1, Nanos.ofMillis(50))).as("one gap").isZero();
-    assertThat(countWaitingRequests(connection, 100, Nanos.ofMillis(5))).isEqualTo(100);
-    assertThat(countWaitingRequests(connection, 100, Nanos.ofMillis(1))).isEqualTo(5);
+    assertThat(countWaitingRequests(connection, 100, 2 * RequestPacer.MAX_TICK_NANOS))
+        .isEqualTo(100);
+    assertThat(countWaitingRequests(connection, 100, RequestPacer.MAX_TICK_NANOS)).isEqualTo(5);
   }
 
   private int countWaitingRequests(ConnectionPacer connection, int requestCount, long gapNanos) {
@@ -154,11 +155,11 @@ class PacedConnectionTest {
     return waitingCount;
   }
 
-  /** Answers a first request, which never waits, and sends one to {@code target} 3 ms later. */
+  /** Answers a first request, which never waits, and sends one to {@code target} 6 ms later. */
   private void sendAfterLongGap(String target) {
     sendRequest("/listings/_search");
     assertThat(completeAction()).startsWith("HTTP/1.1 200");
-    for (long endNanos = System.nanoTime() + Nanos.ofMillis(3);
+    for (long endNanos = System.nanoTime() + Nanos.ofMillis(6);
         endNanos - System.nanoTime() > 0; ) {
       LockSupport.parkNanos(Nanos.ofMillis(1));
     }
