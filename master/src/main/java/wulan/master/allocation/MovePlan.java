@@ -30,7 +30,10 @@ final class MovePlan {
 
   /** What a move waits for, in the order in which moves start. None starts on a red cluster. */
   enum Priority {
-    /** Relieves a node, whose overload can itself cause rebuilds, so it waits for nothing. */
+    /**
+     * Relieves a node, whose overload can cause rebuilds and lower the pace, so it waits for
+     * neither.
+     */
     SPLIT,
 
     /** Becomes larger while it waits, so it waits only for the queued recoveries. */

@@ -159,7 +159,7 @@ final class Rebalancer {
     pendingMoves.removeIf(
         move ->
             move.priority().compareTo(lowestPriority) <= 0
-                && pacer.hasPermit(nowNanos)
+                && (move.priority() == Priority.SPLIT || pacer.hasPermit(nowNanos))
                 && !keepOrStartMove(
                     move, move.priority() == Priority.NORMAL ? Math.ceilDiv(limit, 2) : limit));
   }
@@ -181,7 +181,9 @@ final class Rebalancer {
     TrackedShard.Copy copy = rules.findMovableCopy(shard, move.source(), move.target());
     if (copy != null) {
       tracker.addCopies(shard, List.of(move.target()), copy);
-      pacer.recordStart();
+      if (move.priority() != Priority.SPLIT) {
+        pacer.recordStart();
+      }
     }
     return false;
   }

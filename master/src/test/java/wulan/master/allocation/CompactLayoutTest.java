@@ -16,6 +16,7 @@ import wulan.runtime.IndexUuid;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
 import wulan.state.ClusterState;
+import wulan.state.admin.ClientLatencyReport;
 import wulan.state.index.IndexSettings;
 import wulan.state.node.NodeInfo;
 import wulan.state.settings.ClusterSettings;
@@ -71,6 +72,20 @@ class CompactLayoutTest {
 
     new ZipfTraffic(indices.reversed(), SMALL_SHARD_SIZE, 5_000).runUntilSettled(master);
     assertGroupCount(indices.getFirst(), 2);
+  }
+
+  @Test
+  void slowClientsDoNotDelayASplit() {
+    master.addNodes(60, 3);
+    List<IndexUuid> indices = createIndices(1, 1);
+    ZipfTraffic traffic = new ZipfTraffic(indices, SMALL_SHARD_SIZE, 5_000);
+
+    for (int second = 0; second < 45; second++) {
+      master.queryMaster(new ClientLatencyReport(10_000, 200L * second));
+      traffic.runSeconds(master, 1);
+    }
+
+    assertGroupCount(indices.getFirst(), 8);
   }
 
   @Test
