@@ -165,7 +165,9 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
     return sharedIndexes.findIndex(index);
   }
 
-  /** Sets what runs on the opening thread once a store can be searched, before its copy serves. */
+  /**
+   * Sets what runs on the opening thread before a copy serves, if its searches would read the disk.
+   */
   public void setOpenListener(BiConsumer<ShardId, IndexMetadata> listener) {
     openListener = listener;
   }
@@ -247,9 +249,11 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
       if (previous == null) { // A store that reopens after a failure must serve at once.
         store.getSearchAccess().preloadSearchedSegments();
       }
-      openListener.accept(shardId, index);
       if (receivedShards.remove(shardId)) {
         store.getSearchAccess().preloadSegments();
+      }
+      if (store.getSearchAccess().needsWarmUp()) {
+        openListener.accept(shardId, index);
       }
       return store;
     } catch (IOException exception) {

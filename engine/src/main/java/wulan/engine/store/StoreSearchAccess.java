@@ -9,6 +9,7 @@ import wulan.engine.index.format.FilterStatistics;
 import wulan.engine.index.format.OrderGoal;
 import wulan.engine.store.segment.DiskSegment;
 import wulan.engine.store.segment.SegmentList;
+import wulan.engine.store.shared.ShardFeed;
 import wulan.engine.store.shared.SharedIndexes;
 import wulan.runtime.ShardId;
 
@@ -93,6 +94,15 @@ final class StoreSearchAccess {
     } catch (IOException _) {
       // The store reports its own failure, and a search reads again what is not loaded.
     }
+  }
+
+  /**
+   * Returns whether searches will use an index of the store that is not whole in the block cache.
+   */
+  boolean needsWarmUp() {
+    ShardFeed feed = state.getFeed();
+    return (!feed.isCovered() || feed.isAwaitingImport())
+        && !state.peekSegments().listDiskSegments().stream().allMatch(DiskSegment::isIndexCached);
   }
 
   /** Loads what the current searches need of {@code segment} into the block cache. */

@@ -209,6 +209,13 @@ public final class DiskSegment extends Segment {
     }
   }
 
+  /** Returns whether the segment has no index, or all of it in the block cache. */
+  public boolean isIndexCached() {
+    return !layout2
+        && (!blocks.hasSection(SegmentLayout.INDEX_SECTION)
+            || blocks.getSection(SegmentLayout.INDEX_SECTION).findMemory() != null);
+  }
+
   /** Removes the index from the block cache if it is there whole. */
   public void evictIndex() {
     if (blocks.hasSection(SegmentLayout.INDEX_SECTION)) {
