@@ -18,11 +18,11 @@ public final class RequestPacer {
   private static final long CYCLE_NANOS = Nanos.ofSeconds(1);
   private static final long PROBE_NANOS = Nanos.ofMillis(120);
 
-  /** A node whose last probe has confirmed its mode probes once in this many cycles. */
+  /** A node whose last probes have confirmed its mode probes once in this many cycles. */
   private static final int CYCLES_PER_PROBE = 4;
 
-  /** Pacing starts after this many probes in a row that show an independent arrival rate. */
-  private static final int MIN_PASSED_PROBE_COUNT = 2;
+  /** The mode changes after this many equal results in a row, because a pause can distort one. */
+  private static final int DECISIVE_PROBE_COUNT = 2;
 
   private static final double MIN_RELATIVE_DIFFERENCE = 0.15;
   private static final double MIN_STANDARD_DEVIATIONS = 3;
@@ -59,10 +59,11 @@ public final class RequestPacer {
   private int probeRequestCount;
   private int otherRequestCount;
   private boolean concurrent;
-  private int passedProbeCount;
 
-  /** Whether a probe has failed since the node became busy, other than one that ended pacing. */
-  private boolean hasDependentClients;
+  /** The latest probes in a row that have shown an independent rate, or a dependent one. */
+  private long passedProbeCount;
+
+  private long failedProbeCount;
 
   public RequestPacer() {
     this(RequestPacer::readWallNanos);
@@ -138,17 +139,18 @@ public final class RequestPacer {
     long intervalNanos = 0;
     if (newCycle != cycle + 1 || !concurrent || requestCount < MIN_CYCLE_REQUEST_COUNT) {
       passedProbeCount = 0;
-      hasDependentClients = false;
+      failedProbeCount = 0;
     } else {
       intervalNanos = selectInterval(requestCount);
       if (probeIntervalNanos != mainIntervalNanos) {
         boolean isDependent = isRateDependent(wasPacing);
-        passedProbeCount = isDependent ? 0 : Math.min(passedProbeCount + 1, MIN_PASSED_PROBE_COUNT);
-        hasDependentClients = isDependent && !wasPacing;
+        passedProbeCount = isDependent ? 0 : passedProbeCount + 1;
+        failedProbeCount = isDependent ? failedProbeCount + 1 : 0;
       }
     }
-    boolean pacing = passedProbeCount == MIN_PASSED_PROBE_COUNT;
-    boolean probing = newCycle % CYCLES_PER_PROBE == 0 || !(pacing || hasDependentClients);
+    boolean isDecided = Math.max(passedProbeCount, failedProbeCount) >= DECISIVE_PROBE_COUNT;
+    boolean pacing = isDecided ? passedProbeCount > 0 : wasPacing;
+    boolean probing = newCycle % CYCLES_PER_PROBE == 0 || !isDecided;
     cycle = newCycle;
     probeIntervalNanos = pacing != probing ? intervalNanos : 0;
     mainIntervalNanos = pacing ? intervalNanos : 0;

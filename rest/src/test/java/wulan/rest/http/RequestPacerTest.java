@@ -42,6 +42,23 @@ class RequestPacerTest {
   }
 
   @Test
+  void keepsPacingAfterAPauseThatShiftsRequestsIntoAProbe() {
+    RequestPacer pacer = pacers.getFirst();
+    sendIndependentRequests(300, 7);
+    runUntil(nowNanos + Nanos.ofMillis(500));
+    sendBurst(100);
+    // The clock has started at a multiple of 4 s, so the next cycle begins with a probe.
+    runUntil(Math.ceilDiv(nowNanos, Nanos.ofSeconds(1)) * Nanos.ofSeconds(1));
+    assertThat(pacer.recordArrival()).as("delay in the probe").isZero();
+    sendBurst(100);
+
+    sendIndependentRequests(300, 3);
+
+    assertThat(startNanos.stream().filter(nanos -> nanos % INTERVAL_NANOS == 0).count())
+        .isGreaterThan(startNanos.size() * 85L / 100);
+  }
+
+  @Test
   void ticksDivideTheIntervalUntilTheRequestsStop() {
     RequestPacer pacer = pacers.getFirst();
     assertThat(pacer.computeTickDelayNanos(0)).isZero();
@@ -129,6 +146,12 @@ class RequestPacerTest {
       runUntil(nowNanos + (long) (random.nextExponential() * 1e9 / rate));
     }
     runUntil(nowNanos + 2 * INTERVAL_NANOS);
+  }
+
+  private void sendBurst(int requestCount) {
+    for (int i = 0; i < requestCount; i++) {
+      sendRequest(() -> {});
+    }
   }
 
   private int countSequentialRequests(int clientCount, int seconds) {
