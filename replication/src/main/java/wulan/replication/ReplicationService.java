@@ -88,7 +88,7 @@ public final class ReplicationService {
     List<ShardId> shardIds = new ArrayList<>();
     for (LocalCopy copy : copies.listCopies()) {
       StoreDriver store = copy.getStore();
-      if (store != null && store.losses.hasDamagedDocuments()) {
+      if (store != null && store.losses.wasDamagedAtLastTick()) {
         shardIds.add(copy.shardId);
       }
     }

@@ -20,6 +20,7 @@ import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.network.Lane;
 import wulan.runtime.network.Message;
+import wulan.runtime.task.Scheduler;
 import wulan.simulation.SimulatedNetwork;
 import wulan.state.index.IndexSettings;
 
@@ -44,6 +45,41 @@ final class SearchVisibilityTest {
       fixture.writeItems(createItem("a", new WriteItem.Delete()));
       assertThat(searchDocument(node, "a")).isNull();
     }
+  }
+
+  @Test
+  void searchedCopyDefersRefreshesButIsReadableWhenTheNextRequestsStart() {
+    startShard(2);
+    assertThat(searchDocument(replica, "a")).isNull();
+    Scheduler loop = replica.runtime.getLane(Lane.Kind.DATA).scheduler();
+    int deferredCount = 0;
+    for (int round = 0; round < 10; round++) {
+      fixture.runForMillis(20 - Math.floorMod(loop.getWallMillis(), 20));
+      fixture.putDocument("a" + round, "1");
+      fixture.runForMillis(2);
+      deferredCount += replica.searchDocument("a" + round) == null ? 1 : 0;
+      fixture.runForMillis(20 - Math.floorMod(loop.getWallMillis(), 20));
+
+      assertThat(replica.service.getReadableCopies().findReadableStore(SHARD)).isNotNull();
+      assertThat(replica.searchDocument("a" + round)).isEqualTo("1");
+    }
+    assertThat(deferredCount).isGreaterThan(5);
+  }
+
+  @Test
+  void deferredRefreshDoesNotRevealAWriteAfterRefreshesWereDisabled() {
+    startShard(2);
+    assertThat(searchDocument(replica, "a")).isNull();
+    Scheduler loop = replica.runtime.getLane(Lane.Kind.DATA).scheduler();
+    fixture.runForMillis(20 - Math.floorMod(loop.getWallMillis(), 20));
+    fixture.putDocument("a", "1");
+    fixture.putIndexSetting(IndexSettings.REFRESH_INTERVAL.key(), "-1");
+    fixture.runForMillis(1);
+    fixture.putDocument("b", "1");
+    fixture.runForMillis(100);
+
+    assertThat(searchDocument(replica, "a")).isEqualTo("1");
+    assertThat(searchDocument(replica, "b")).isNull();
   }
 
   @Test

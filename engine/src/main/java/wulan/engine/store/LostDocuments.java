@@ -2,7 +2,6 @@ package wulan.engine.store;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -10,7 +9,6 @@ import wulan.engine.store.segment.DiskSegment;
 import wulan.engine.store.segment.SegmentList;
 import wulan.engine.store.segment.SegmentView;
 import wulan.engine.store.segment.StoredValue;
-import wulan.engine.store.value.ValueFile;
 import wulan.engine.store.value.ValueFileSet;
 
 /**
@@ -53,7 +51,7 @@ final class LostDocuments {
 
   /** See {@link wulan.engineapi.store.ShardStore#mayHaveLostDocuments}. */
   boolean mayHaveIds() {
-    Set<String> fileNames = listFilesWithLosses(state.peekSegments());
+    Set<String> fileNames = state.peekSegments().getFilesWithLosses();
     Result result = lastResult;
     return !fileNames.isEmpty()
         && !(result.ids.isEmpty() && result.fileNames.containsAll(fileNames));
@@ -63,7 +61,7 @@ final class LostDocuments {
   synchronized List<String> listIds() throws IOException {
     try (Checkpoint checkpoint = state.createCheckpoint()) {
       SegmentList segments = checkpoint.segments();
-      Set<String> fileNames = listFilesWithLosses(segments);
+      Set<String> fileNames = segments.getFilesWithLosses();
       Set<String> ids = new TreeSet<>();
       if (lastResult.fileNames.containsAll(fileNames)) {
         for (String id : lastResult.ids) {
@@ -91,20 +89,5 @@ final class LostDocuments {
         || location.readRecord(false).getValues().stream()
             .map(StoredValue::reference)
             .anyMatch(segments.getValues()::isLost);
-  }
-
-  private static Set<String> listFilesWithLosses(SegmentList segments) {
-    Set<String> names = new HashSet<>();
-    for (DiskSegment segment : segments.listDiskSegments()) {
-      if (segment.hasLostWrite()) {
-        names.add(segment.getName());
-      }
-    }
-    for (ValueFile file : segments.getValues().getFiles()) {
-      if (!file.getLostIds().isEmpty()) {
-        names.add(file.getEntry().name());
-      }
-    }
-    return names;
   }
 }

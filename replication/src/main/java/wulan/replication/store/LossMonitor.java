@@ -44,7 +44,7 @@ public final class LossMonitor {
   }
 
   /** Returns whether a document is recorded as lost, or a read has found a record corrupt. */
-  public boolean hasDamagedDocuments() {
+  private boolean hasDamagedDocuments() {
     return hasCorruptRecords() || store.mayHaveLostDocuments();
   }
 

@@ -2,7 +2,9 @@ package wulan.engine.store.segment;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.store.file.ReferenceCount;
 import wulan.engine.store.value.ValueFile;
@@ -26,6 +28,7 @@ public final class SegmentList implements AutoCloseable {
 
   private final List<Segment> segments;
   private final ValueFileSet values;
+  private final Set<String> filesWithLosses;
   private final ReferenceCount references = new ReferenceCount(this::releaseMembers);
 
   /** Takes its own references. */
@@ -33,6 +36,7 @@ public final class SegmentList implements AutoCloseable {
     this.segments = List.copyOf(segments);
     this.values = values.retainFiles();
     segments.forEach(Segment::retainReference);
+    filesWithLosses = listFilesWithLosses();
   }
 
   public List<Segment> getSegments() {
@@ -48,6 +52,26 @@ public final class SegmentList implements AutoCloseable {
         .filter(DiskSegment.class::isInstance)
         .map(DiskSegment.class::cast)
         .toList();
+  }
+
+  /** Returns the names of the files that record a lost write or value. */
+  public Set<String> getFilesWithLosses() {
+    return filesWithLosses;
+  }
+
+  private Set<String> listFilesWithLosses() {
+    Set<String> names = new HashSet<>();
+    for (DiskSegment segment : listDiskSegments()) {
+      if (segment.hasLostWrite()) {
+        names.add(segment.getName());
+      }
+    }
+    for (ValueFile file : values.getFiles()) {
+      if (!file.getLostIds().isEmpty()) {
+        names.add(file.getEntry().name());
+      }
+    }
+    return Set.copyOf(names);
   }
 
   /** Returns the total length of the segment and value files. */
