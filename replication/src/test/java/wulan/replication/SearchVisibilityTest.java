@@ -22,7 +22,9 @@ import wulan.runtime.network.Lane;
 import wulan.runtime.network.Message;
 import wulan.runtime.task.Scheduler;
 import wulan.simulation.SimulatedNetwork;
+import wulan.state.ClusterState;
 import wulan.state.index.IndexSettings;
+import wulan.state.settings.ClusterSettings;
 
 /** A search sees every acknowledged write, and no write that a failover discards. */
 final class SearchVisibilityTest {
@@ -51,27 +53,44 @@ final class SearchVisibilityTest {
   void searchedCopyDefersRefreshesButIsReadableWhenTheNextRequestsStart() {
     startShard(2);
     assertThat(searchDocument(replica, "a")).isNull();
-    Scheduler loop = replica.runtime.getLane(Lane.Kind.DATA).scheduler();
     int deferredCount = 0;
     for (int round = 0; round < 10; round++) {
-      fixture.runForMillis(20 - Math.floorMod(loop.getWallMillis(), 20));
+      runUntilNextRequestBatch();
       fixture.putDocument("a" + round, "1");
       fixture.runForMillis(2);
       deferredCount += replica.searchDocument("a" + round) == null ? 1 : 0;
-      fixture.runForMillis(20 - Math.floorMod(loop.getWallMillis(), 20));
+      runUntilNextRequestBatch();
 
-      assertThat(replica.service.getReadableCopies().findReadableStore(SHARD)).isNotNull();
+      assertThat(replica.isReadable()).isTrue();
       assertThat(replica.searchDocument("a" + round)).isEqualTo("1");
     }
     assertThat(deferredCount).isGreaterThan(5);
   }
 
   @Test
+  void copyIsReadableOnceItsStoreHasRefreshedAlthoughTheDataLoopIsStalled() {
+    startShard(2);
+    assertThat(searchDocument(replica, "a")).isNull();
+    ReadableCopies.Store store = replica.service.getReadableCopies().findOpenStore(SHARD);
+    Scheduler loop = replica.runtime.getLane(Lane.Kind.DATA).scheduler();
+    replica.machine.setPoolStalled(NodeRuntime.Pool.REFRESH, true);
+    fixture.putDocument("a", "1");
+    fixture.runForMillis(50);
+    assertThat(store.isReadableAt(loop.getNanos())).isFalse();
+
+    replica.machine.setLoopStalled(Lane.Kind.DATA, true);
+    replica.machine.setPoolStalled(NodeRuntime.Pool.REFRESH, false);
+    fixture.runForMillis(10);
+
+    assertThat(store.isReadableAt(loop.getNanos())).isTrue();
+    assertThat(replica.searchDocument("a")).isEqualTo("1");
+  }
+
+  @Test
   void deferredRefreshDoesNotRevealAWriteAfterRefreshesWereDisabled() {
     startShard(2);
     assertThat(searchDocument(replica, "a")).isNull();
-    Scheduler loop = replica.runtime.getLane(Lane.Kind.DATA).scheduler();
-    fixture.runForMillis(20 - Math.floorMod(loop.getWallMillis(), 20));
+    runUntilNextRequestBatch();
     fixture.putDocument("a", "1");
     fixture.putIndexSetting(IndexSettings.REFRESH_INTERVAL.key(), "-1");
     fixture.runForMillis(1);
@@ -355,6 +374,13 @@ final class SearchVisibilityTest {
     replica = fixture.nodes.get(1);
     third = fixture.nodes.get(2);
     fixture.runForMillis(500);
+  }
+
+  private void runUntilNextRequestBatch() {
+    long intervalMillis =
+        Nanos.toMillis(ClusterSettings.MAX_WRITE_BATCH_DELAY.getValue(ClusterState.EMPTY));
+    long wallMillis = replica.runtime.getLane(Lane.Kind.DATA).scheduler().getWallMillis();
+    fixture.runForMillis(intervalMillis - Math.floorMod(wallMillis, intervalMillis));
   }
 
   private Cancellable addFilter(SimulatedNetwork.Filter filter) {

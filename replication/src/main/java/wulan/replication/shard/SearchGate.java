@@ -52,7 +52,7 @@ public final class SearchGate {
     StoreApplier applier = copy.findApplier();
     return applier != null
         && copy.isInSync()
-        && applier.registerSearch() <= applier.getRefreshedSeqNo();
+        && applier.registerSearch() <= applier.getReaderSeqNo();
   }
 
   void awaitReadable(long deadlineNanos, Callback<Unit> callback) {
@@ -78,7 +78,7 @@ public final class SearchGate {
     long seqNo = applier.registerSearch();
     boolean hadInterval = applier.hasRefreshInterval();
     awaitWhileInSync(
-        () -> copy.findApplier() == applier && applier.getRefreshedSeqNo() >= seqNo,
+        () -> copy.findApplier() == applier && applier.getReaderSeqNo() >= seqNo,
         deadlineNanos,
         "timed out until the copy on this node has indexed the acknowledged writes",
         callback.onResult(

@@ -15,8 +15,8 @@ import wulan.runtime.task.Scheduler;
  * deferred. See journal/decisions/refresh-batches.md. Data loop only.
  */
 public final class RefreshBatcher {
-  /** A batch starts this long before the next requests, which is longer than it takes. */
-  static final long LEAD_MILLIS = 3;
+  /** A batch starts this long before the next requests, because its timer waits for a tick. */
+  static final long LEAD_MILLIS = 5;
 
   /** A larger batch would gain little, and would not end within {@link #LEAD_MILLIS}. */
   static final int MAX_BATCH_SIZE = 16;

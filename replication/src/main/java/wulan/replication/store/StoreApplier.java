@@ -95,8 +95,14 @@ public final class StoreApplier implements ReadableCopies.Store {
   private @Nullable Cancellable refreshTimer;
   private volatile boolean closed;
 
-  /** Until when a search needs no {@link #registerSearch}; the minimum while it has to wait. */
+  /** Until when the copy counts as searched without a {@link #registerSearch}. */
   private volatile long readableUntilNanos = Long.MIN_VALUE;
+
+  /** {@link #getRequiredSeqNo} for other threads. */
+  private volatile long publishedRequiredSeqNo = NOT_SERVING;
+
+  /** A batch raises it in its pool, before the data loop learns of the batch's end. */
+  private volatile long readerSeqNo;
 
   StoreApplier(ReplicationContext context, ShardLog log, IndexMetadata index, Owner owner) {
     this.context = context;
@@ -106,6 +112,7 @@ public final class StoreApplier implements ReadableCopies.Store {
     this.refreshIntervalNanos = IndexSettings.REFRESH_INTERVAL.getValue(index.settings());
     this.appliedSeqNo = log.getFlushedSeqNo();
     this.refreshedSeqNo = appliedSeqNo;
+    this.readerSeqNo = appliedSeqNo;
   }
 
   public long getAppliedSeqNo() {
@@ -114,6 +121,11 @@ public final class StoreApplier implements ReadableCopies.Store {
 
   public long getRefreshedSeqNo() {
     return refreshedSeqNo;
+  }
+
+  /** Returns what the store's reader includes, which can be ahead of {@link #getRefreshedSeqNo}. */
+  public long getReaderSeqNo() {
+    return readerSeqNo;
   }
 
   /**
@@ -183,7 +195,7 @@ public final class StoreApplier implements ReadableCopies.Store {
    */
   @Override
   public boolean isReadableAt(long nowNanos) {
-    return nowNanos < readableUntilNanos;
+    return nowNanos < readableUntilNanos && publishedRequiredSeqNo <= readerSeqNo;
   }
 
   @Override
@@ -197,8 +209,9 @@ public final class StoreApplier implements ReadableCopies.Store {
 
   /** Call it after every change of the numbers that it reads, before a write is acknowledged. */
   private void publishReadability() {
+    publishedRequiredSeqNo = getRequiredSeqNo();
     readableUntilNanos =
-        !closed && getRequiredSeqNo() <= refreshedSeqNo && isRecentlySearched()
+        !closed && isRecentlySearched()
             ? searchedUntilNanos - SEARCH_IDLE_NANOS / 2
             : Long.MIN_VALUE;
   }
@@ -382,7 +395,8 @@ public final class StoreApplier implements ReadableCopies.Store {
     return visibleSeqNo >= firstSeqNo ? Math.min(lastSeqNo, visibleSeqNo) : lastSeqNo;
   }
 
-  private static Progress applyEntries(
+  /** Runs in a pool. */
+  private Progress applyEntries(
       ShardStore store,
       IndexMetadata index,
       long firstSeqNo,
@@ -406,6 +420,7 @@ public final class StoreApplier implements ReadableCopies.Store {
     long seqNo = firstSeqNo + operations.size() - 1;
     if (refreshes) {
       store.refreshReader();
+      readerSeqNo = seqNo;
     }
     return new Progress(seqNo, bytes, missingMappingVersion, refreshes);
   }

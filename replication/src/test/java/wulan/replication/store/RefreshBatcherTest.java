@@ -60,7 +60,7 @@ final class RefreshBatcherTest {
 
     runUntilMillis(19);
 
-    assertThat(refreshMillis).hasSize(RefreshBatcher.MAX_BATCH_SIZE).allMatch(millis -> millis < 5);
+    assertThat(refreshMillis).hasSize(RefreshBatcher.MAX_BATCH_SIZE).allMatch(millis -> millis < 9);
   }
 
   @Test
