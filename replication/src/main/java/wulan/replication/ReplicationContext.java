@@ -15,7 +15,6 @@ import wulan.replication.recovery.TrafficMonitor;
 import wulan.replication.shard.AlignedTimer;
 import wulan.replication.shard.BatchingExecutor;
 import wulan.replication.shard.DiskMonitor;
-import wulan.replication.store.RefreshBatcher;
 import wulan.replication.write.AttemptTable;
 import wulan.replication.write.ImportWindow;
 import wulan.replication.write.SlowScriptQueue;
@@ -78,7 +77,6 @@ public final class ReplicationContext {
   public final AttemptTable attempts;
   public final RemovalAcknowledgements removalAcknowledgements;
   public final AlignedTimer refreshTimer;
-  public final RefreshBatcher refreshBatcher;
   public final RecoveryThrottle throttle;
   public final TrafficMonitor trafficMonitor = new TrafficMonitor();
   public final FileCopyAdmission fileCopies;
@@ -142,7 +140,6 @@ public final class ReplicationContext {
     this.walMarks =
         new WalMarkWriter(identity, dataLane, clusterView, masterClient, nodeLog.getWal());
     this.refreshTimer = new AlignedTimer(scheduler);
-    this.refreshBatcher = new RefreshBatcher(scheduler);
     this.throttle =
         new RecoveryThrottle(
             scheduler, runtime.getBackgroundBudget(), processorCount, clusterView.getState());

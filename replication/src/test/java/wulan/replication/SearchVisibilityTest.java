@@ -22,9 +22,7 @@ import wulan.runtime.network.Lane;
 import wulan.runtime.network.Message;
 import wulan.runtime.task.Scheduler;
 import wulan.simulation.SimulatedNetwork;
-import wulan.state.ClusterState;
 import wulan.state.index.IndexSettings;
-import wulan.state.settings.ClusterSettings;
 
 /** A search sees every acknowledged write, and no write that a failover discards. */
 final class SearchVisibilityTest {
@@ -50,24 +48,6 @@ final class SearchVisibilityTest {
   }
 
   @Test
-  void searchedCopyDefersRefreshesButIsReadableWhenTheNextRequestsStart() {
-    startShard(2);
-    assertThat(searchDocument(replica, "a")).isNull();
-    int deferredCount = 0;
-    for (int round = 0; round < 10; round++) {
-      runUntilNextRequestBatch();
-      fixture.putDocument("a" + round, "1");
-      fixture.runForMillis(2);
-      deferredCount += replica.searchDocument("a" + round) == null ? 1 : 0;
-      runUntilNextRequestBatch();
-
-      assertThat(replica.isReadable()).isTrue();
-      assertThat(replica.searchDocument("a" + round)).isEqualTo("1");
-    }
-    assertThat(deferredCount).isGreaterThan(5);
-  }
-
-  @Test
   void copyIsReadableOnceItsStoreHasRefreshedAlthoughTheDataLoopIsStalled() {
     startShard(2);
     assertThat(searchDocument(replica, "a")).isNull();
@@ -84,21 +64,6 @@ final class SearchVisibilityTest {
 
     assertThat(store.isReadableAt(loop.getNanos())).isTrue();
     assertThat(replica.searchDocument("a")).isEqualTo("1");
-  }
-
-  @Test
-  void deferredRefreshDoesNotRevealAWriteAfterRefreshesWereDisabled() {
-    startShard(2);
-    assertThat(searchDocument(replica, "a")).isNull();
-    runUntilNextRequestBatch();
-    fixture.putDocument("a", "1");
-    fixture.putIndexSetting(IndexSettings.REFRESH_INTERVAL.key(), "-1");
-    fixture.runForMillis(1);
-    fixture.putDocument("b", "1");
-    fixture.runForMillis(100);
-
-    assertThat(searchDocument(replica, "a")).isEqualTo("1");
-    assertThat(searchDocument(replica, "b")).isNull();
   }
 
   @Test
@@ -374,13 +339,6 @@ final class SearchVisibilityTest {
     replica = fixture.nodes.get(1);
     third = fixture.nodes.get(2);
     fixture.runForMillis(500);
-  }
-
-  private void runUntilNextRequestBatch() {
-    long intervalMillis =
-        Nanos.toMillis(ClusterSettings.MAX_WRITE_BATCH_DELAY.getValue(ClusterState.EMPTY));
-    long wallMillis = replica.runtime.getLane(Lane.Kind.DATA).scheduler().getWallMillis();
-    fixture.runForMillis(intervalMillis - Math.floorMod(wallMillis, intervalMillis));
   }
 
   private Cancellable addFilter(SimulatedNetwork.Filter filter) {

@@ -25,7 +25,6 @@ import wulan.state.index.IndexState;
 import wulan.state.node.NodeInfo;
 import wulan.state.shard.ReportCopiesRequest;
 import wulan.state.shard.ShardRouting;
-import wulan.state.settings.ClusterSettings;
 
 /** The shard copies of this node, kept in line with the cluster state. Data loop only. */
 public final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
@@ -101,7 +100,6 @@ public final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
     }
     context.throttle.applyState(state);
     context.diskMonitor.updateFloodStage();
-    context.refreshBatcher.setInterval(ClusterSettings.MAX_WRITE_BATCH_DELAY.getValue(state));
     listCopies().forEach(LocalCopy::reconcileState);
     appliedState = state;
   }

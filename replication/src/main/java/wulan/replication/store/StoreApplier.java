@@ -32,7 +32,7 @@ public final class StoreApplier implements ReadableCopies.Store {
   private static final long SEARCH_IDLE_NANOS = Nanos.ofSeconds(30);
 
   /** How long a copy that is not searched collects operations, without a refresh interval. */
-  private static final long IDLE_BATCH_DELAY_NANOS = Nanos.ofMillis(100);
+  private static final long IDLE_BATCH_DELAY_NANOS = Nanos.ofMillis(20);
 
   /** Shorter intervals fire together for all shards; longer ones are spread over time. */
   private static final long MAX_ALIGNED_INTERVAL_NANOS = Nanos.ofMillis(100);
@@ -88,10 +88,6 @@ public final class StoreApplier implements ReadableCopies.Store {
   private long missingMappingVersion;
   private boolean applying;
   private boolean applyTimerSet;
-
-  /** Whether the {@link RefreshBatcher} has a refresh of this copy. */
-  private boolean refreshDeferred;
-
   private @Nullable Cancellable refreshTimer;
   private volatile boolean closed;
 
@@ -179,11 +175,7 @@ public final class StoreApplier implements ReadableCopies.Store {
     searchedUntilNanos = context.scheduler.getNanos() + SEARCH_IDLE_NANOS;
     long requiredSeqNo = getRequiredSeqNo();
     if (!hasRefreshInterval() && visibleSeqNo > Math.max(refreshedSeqNo, refreshTarget)) {
-      if (refreshDeferred) {
-        context.refreshBatcher.handleBlockedSearch();
-      } else {
-        requestRefresh(visibleSeqNo);
-      }
+      requestRefresh(visibleSeqNo);
     }
     publishReadability();
     return requiredSeqNo;
@@ -230,9 +222,6 @@ public final class StoreApplier implements ReadableCopies.Store {
       refreshTimer.cancelTask();
       refreshTimer = null;
     }
-    if (intervalNanos != 0 && refreshDeferred && !hasRefreshInterval()) {
-      refreshTarget = Math.max(refreshTarget, log.getCommitPoint());
-    }
     refreshIntervalNanos = intervalNanos;
     advanceStore();
   }
@@ -261,8 +250,8 @@ public final class StoreApplier implements ReadableCopies.Store {
     if (closed) {
       return;
     }
-    if (log.getCommitPoint() > refreshTarget && isAwaitedBySearches() && !tryDeferRefresh()) {
-      refreshTarget = log.getCommitPoint();
+    if (isAwaitedBySearches()) {
+      refreshTarget = Math.max(refreshTarget, log.getCommitPoint());
     }
     if (isBacklogLong()) {
       applyTarget = Math.max(applyTarget, log.getCommitPoint());
@@ -270,22 +259,6 @@ public final class StoreApplier implements ReadableCopies.Store {
     advanceVisibleSeqNo();
     applyNextBatch();
     scheduleTimers();
-  }
-
-  /** Writes wait for the refresh of a long backlog, so that is never deferred. */
-  private boolean tryDeferRefresh() {
-    if (log.getCommitPoint() <= refreshedSeqNo || isBacklogLong()) {
-      return false;
-    }
-    refreshDeferred =
-        refreshDeferred || context.refreshBatcher.tryDeferRefresh(this::startDeferredRefresh);
-    return refreshDeferred;
-  }
-
-  private void startDeferredRefresh() {
-    refreshDeferred = false;
-    // A refresh interval that was set meanwhile applies to the later operations.
-    requestRefresh(hasRefreshInterval() ? refreshTarget : log.getCommitPoint());
   }
 
   /** Starts no further batch, and ignores the result of a running one. */
@@ -320,7 +293,7 @@ public final class StoreApplier implements ReadableCopies.Store {
   }
 
   private void scheduleTimers() {
-    if (refreshDeferred || log.getCommitPoint() <= Math.max(refreshedSeqNo, refreshTarget)) {
+    if (log.getCommitPoint() <= Math.max(refreshedSeqNo, refreshTarget)) {
       return;
     }
     if (refreshIntervalNanos >= 0 && refreshTimer == null) {
