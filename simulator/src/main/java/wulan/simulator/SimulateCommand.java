@@ -2,6 +2,7 @@ package wulan.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import ch.qos.logback.classic.Level;
 import java.io.PrintWriter;
 import java.util.Collections;
 import java.util.Locale;
@@ -28,7 +29,7 @@ import wulan.runtime.Unit;
     name = "simulate",
     description =
         "Runs a whole cluster under random faults for each seed, and checks its promises.",
-    subcommands = ScaleCommand.class,
+    subcommands = {ScaleCommand.class, NoiseCommand.class},
     showDefaultValues = true)
 public final class SimulateCommand implements Callable<Integer> {
   enum Trace {
@@ -121,7 +122,7 @@ public final class SimulateCommand implements Callable<Integer> {
       try (TracePrinter _ =
           trace == Trace.NONE
               ? null
-              : new TracePrinter(run.getSimulation(), output, trace == Trace.MESSAGES)) {
+              : new TracePrinter(run.getSimulation(), output, Level.DEBUG, trace == Trace.MESSAGES)) {
         recordResult(run.executeRun(), output);
       }
     }

@@ -18,7 +18,7 @@ final class TracePrinter extends AppenderBase<ILoggingEvent> implements AutoClos
   private final Simulation simulation;
   private final PrintWriter output;
 
-  TracePrinter(Simulation simulation, PrintWriter output, boolean includeMessages) {
+  TracePrinter(Simulation simulation, PrintWriter output, Level level, boolean includeMessages) {
     this.simulation = simulation;
     this.output = output;
     if (includeMessages) {
@@ -33,7 +33,7 @@ final class TracePrinter extends AppenderBase<ILoggingEvent> implements AutoClos
     setContext(root.getLoggerContext());
     start();
     root.addAppender(this);
-    root.setLevel(Level.DEBUG);
+    root.setLevel(level);
   }
 
   @Override
