@@ -69,6 +69,7 @@ final class Connection extends ByteToMessageDecoder {
   private static final int IDLE_SWEEP_COUNT = 4;
 
   private final LaneNetwork network;
+  private final boolean accepted;
   private final List<Runnable> drainListeners = new ArrayList<>(0);
   private BinaryWriter pending = new BinaryWriter();
   private @Nullable NodeAddress address;
@@ -91,6 +92,7 @@ final class Connection extends ByteToMessageDecoder {
   Connection(LaneNetwork network, @Nullable NodeAddress destination) {
     this.network = network;
     this.address = destination;
+    accepted = destination == null;
     awaitsIdentity = destination != null && network.resolver.needsLookup(destination);
     byte[] identity = IDENTITY_CODEC.encodeValue(network.identity);
     pending.writeFixedInt(identity.length);
@@ -168,6 +170,11 @@ final class Connection extends ByteToMessageDecoder {
       drainListeners.forEach(network.scheduler::executeTask);
       drainListeners.clear();
     }
+  }
+
+  /** Returns whether the peer has opened this connection. */
+  boolean isAccepted() {
+    return accepted;
   }
 
   boolean leadsToOtherProcessThan(NodeIdentity node) {

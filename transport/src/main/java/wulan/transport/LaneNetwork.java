@@ -203,8 +203,8 @@ public final class LaneNetwork implements Network {
   }
 
   /**
-   * Sends to {@code peer} over an accepted connection, unless a usable one already exists. The
-   * control lane sends only on connections that it has opened, so that the failure detector finds a
+   * Sends to {@code peer} over an accepted connection, unless this lane has opened one. An earlier
+   * accepted one can be half-open, since the peer has replaced it. The control lane sends only on connections that it has opened, so that the failure detector finds a
    * node whose port is blocked while its outgoing connections work.
    */
   void adoptConnection(Connection accepted, NodeIdentity peer) {
@@ -213,7 +213,8 @@ public final class LaneNetwork implements Network {
       existing.close();
     }
     if (lane != Lane.Kind.CONTROL) {
-      connections.putIfAbsent(peer.address(), accepted);
+      connections.merge(
+          peer.address(), accepted, (earlier, later) -> earlier.isAccepted() ? later : earlier);
     }
   }
 

@@ -44,7 +44,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.runtime.Callback;
 import wulan.runtime.FailureKind;
 import wulan.runtime.Nanos;
@@ -521,9 +520,6 @@ class TransportTest {
 
   /** The second transport has the first one's identity, as after a close that sent no packet. */
   @Test
-  @ExpectedToFail(
-      value = "An accepted connection does not replace an earlier one of the same process.",
-      withExceptions = AssertionError.class)
   void repliesOnTheNewConnectionOfAPeerWhoseEarlierOneIsHalfOpen() throws Exception {
     Node callee = startNode(findFreeAddress());
     NodeIdentity identity = new NodeIdentity(new NodeId(1), 1, findFreeAddress());
