@@ -1,5 +1,6 @@
 package wulan.lease;
 
+import wulan.state.backup.BackupChange;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -91,6 +92,8 @@ public final class LeaseGrantor {
   private boolean isRequiredOfAllNodes(StateChange change) {
     return switch (change) {
       case StateChange.PutNode _, StateChange.RecordRequest _ -> false;
+      // A client's response depends only on the end of the run, which is required.
+      case StateChange.ChangeBackups(BackupChange.PutOutcome _) -> false;
       case StateChange.PutShard(ShardId shardId, _) -> {
         // The first start of a shard completes the creation or the restore of its index.
         ShardRouting previous = state.getShard(shardId);

@@ -30,6 +30,9 @@ public final class LeaseHolder {
   /** Beyond this, a reply replaces the latest pending one, so the oldest ones still complete. */
   private static final int MAX_PENDING_REPLY_COUNT = 8;
 
+  /** The consecutive rounds without progress of the voters that end a suspension of fallbacks. */
+  private static final int SILENT_ROUND_COUNT = 2;
+
   /**
    * The requests of one round.
    *
@@ -57,6 +60,18 @@ public final class LeaseHolder {
   private long nextKeepaliveNanos;
   private long expiryNanos;
 
+  /** The latest round that a majority of the voters had answered when the current one started. */
+  private long voterAnswerNanos;
+
+  /** The consecutive rounds in which {@link #voterAnswerNanos} has not advanced. */
+  private int silentRoundCount;
+
+  /** The first round whose fallback is still racing the voters, or 0. */
+  private long racingRoundNanos;
+
+  /** Until then, the witnesses are asked only if the voters are silent instead of late. */
+  private long suspensionEndNanos;
+
   public LeaseHolder(NodeIdentity identity) {
     this.identity = identity;
   }
@@ -76,23 +91,46 @@ public final class LeaseHolder {
     if (localNode == null || !localNode.online() || table.isEmpty()) {
       return null;
     }
-    boolean asksAll = !hasVoterQuorum(roundNanos) || nowNanos >= nextKeepaliveNanos;
+    long answerNanos = computeAnswerNanos(GrantorGroup.Kind.VOTERS);
+    silentRoundCount = answerNanos > voterAnswerNanos ? 0 : silentRoundCount + 1;
+    voterAnswerNanos = answerNanos;
+    boolean suspended = nowNanos < suspensionEndNanos && silentRoundCount < SILENT_ROUND_COUNT;
+    boolean fallsBack = !suspended && answerNanos < roundNanos;
+    boolean asksAll = fallsBack || nowNanos >= nextKeepaliveNanos;
     if (asksAll) {
       nextKeepaliveNanos = nowNanos + LeaseTimeouts.WITNESS_KEEPALIVE_NANOS;
     }
     roundNanos = nowNanos;
+    if (fallsBack) {
+      recordFallback();
+    }
     List<Grantor> voters = table.listCurrentMembers(GrantorGroup.Kind.VOTERS);
     List<NodeAddress> addresses = new ArrayList<>();
     List<NodeAddress> fallbackAddresses = new ArrayList<>();
     for (Grantor grantor : grantors.keySet()) {
       NodeInfo node = grantor.findNode(state);
       boolean onlineVoter = node != null && node.online() && voters.contains(grantor);
-      (asksAll || onlineVoter ? addresses : fallbackAddresses).add(grantor.address());
+      if (asksAll || onlineVoter) {
+        addresses.add(grantor.address());
+      } else if (!suspended) {
+        fallbackAddresses.add(grantor.address());
+      }
     }
     return new Round(
         new LeaseRequest(state.clusterUuid(), nowNanos, state.lineage().position()),
         addresses,
         fallbackAddresses);
+  }
+
+  /**
+   * Records that the witnesses are asked in the latest round, because the voters are late. If those
+   * still answer it first, the delay is this node's own or the network's. Fallbacks are then
+   * suspended, since they would only add load to the witnesses (rule 9).
+   */
+  public void recordFallback() {
+    if (racingRoundNanos == 0) {
+      racingRoundNanos = roundNanos;
+    }
   }
 
   /** Makes the next round ask the witnesses too, whose replies show which versions they have. */
@@ -102,7 +140,7 @@ public final class LeaseHolder {
 
   /** Returns whether no majority of the voters has answered {@code round} or a later one. */
   public boolean needsFallback(Round round) {
-    return !hasVoterQuorum(round.request().sentNanos());
+    return computeAnswerNanos(GrantorGroup.Kind.VOTERS) < round.request().sentNanos();
   }
 
   public void handleReply(NodeIdentity sender, LeaseReply reply, ClusterState state) {
@@ -124,6 +162,7 @@ public final class LeaseHolder {
         progress.pendingReplies.removeLast();
       }
       progress.pendingReplies.addLast(reply);
+      decideRace();
     }
     applyState(state);
   }
@@ -190,9 +229,24 @@ public final class LeaseHolder {
     members.forEach(member -> grantors.computeIfAbsent(member, _ -> new GrantorProgress()));
   }
 
-  private boolean hasVoterQuorum(long sentNanos) {
-    List<Grantor> voters = table.listCurrentMembers(GrantorGroup.Kind.VOTERS);
-    return computeMajorityNanos(voters, progress -> progress.answeredNanos) >= sentNanos;
+  private void decideRace() {
+    if (racingRoundNanos == 0) {
+      return;
+    } else if (computeAnswerNanos(GrantorGroup.Kind.WITNESSES) >= racingRoundNanos) {
+      racingRoundNanos = 0;
+      suspensionEndNanos = 0;
+    } else if (computeAnswerNanos(GrantorGroup.Kind.VOTERS) >= racingRoundNanos) {
+      racingRoundNanos = 0;
+      suspensionEndNanos = roundNanos + LeaseTimeouts.FALLBACK_SUSPENSION_NANOS;
+    }
+  }
+
+  /** Returns the latest round that a majority of the current group has answered, or 0. */
+  private long computeAnswerNanos(GrantorGroup.Kind kind) {
+    List<Grantor> members = table.listCurrentMembers(kind);
+    return members.isEmpty()
+        ? 0
+        : computeMajorityNanos(members, progress -> progress.answeredNanos);
   }
 
   /** Returns the latest time that more than half of {@code members} have reached (rule 4). */

@@ -20,6 +20,9 @@ public final class LeaseTimeouts {
   /** How long a round waits for the voters before it asks the witnesses. */
   public static final long FALLBACK_DELAY_NANOS = Nanos.ofMillis(25);
 
+  /** After the voters have outrun a fallback, their lateness causes none for this long. */
+  public static final long FALLBACK_SUSPENSION_NANOS = Nanos.ofSeconds(5);
+
   /** A holder asks the witnesses at least this often, so that a fallback needs no handshake. */
   public static final long WITNESS_KEEPALIVE_NANOS = Nanos.ofSeconds(5);
 

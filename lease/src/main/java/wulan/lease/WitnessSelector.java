@@ -30,7 +30,7 @@ final class WitnessSelector {
 
   /**
    * Returns witnesses in as many zones and hosts as possible, and among those the {@code current}
-   * ones. The order is that of their IDs.
+   * ones, and then nodes that are not slow. The order is that of their IDs.
    *
    * @param isReplaceable whether an offline witness can leave the group
    */
@@ -48,7 +48,8 @@ final class WitnessSelector {
                         : node.online() && !node.shuttingDown())
             .sorted(
                 Comparator.comparing(NodeInfo::masterEligible)
-                    .thenComparing(isMember.negate()::test))
+                    .thenComparing(isMember.negate()::test)
+.thenComparing(node -> node.slow() && !isMember.test(node)))
             .toList();
     List<NodeInfo> selected = spreadNodes(candidates);
     limitLargestDomain(selected, hasTwoComparableZones(candidates));
