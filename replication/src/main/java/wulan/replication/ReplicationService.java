@@ -58,7 +58,7 @@ public final class ReplicationService {
         .dataLane
         .rpc()
         .registerHandler(ConversionLeaseRequest.class, conversions::handleRequest);
-    clusterView.addListener((_, state, changes) -> copies.applyState(state, changes));
+    clusterView.addListener(copies::applyState);
     context.scheduler.executeTask(
         () -> {
           ReplayReporter replayReporter = new ReplayReporter(context, copies);

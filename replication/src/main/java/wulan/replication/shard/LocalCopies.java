@@ -69,7 +69,8 @@ public final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
   }
 
   /** Takes time in proportion to the changes and the local copies, except after a snapshot. */
-  public void applyState(ClusterState state, @Nullable List<StateChange> changes) {
+  public void applyState(
+      ClusterState previous, ClusterState state, @Nullable List<StateChange> changes) {
     appliedState = ClusterState.EMPTY;
     searchedStores.applyState(state);
     NodeInfo localNode = state.getNode(context.identity.id());
@@ -100,7 +101,12 @@ public final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
     }
     context.throttle.applyState(state);
     context.diskMonitor.updateFloodStage();
-    listCopies().forEach(LocalCopy::reconcileState);
+    AffectedShards affected = new AffectedShards(previous, state, wasJoined ? changes : null);
+    for (LocalCopy copy : listCopies()) {
+      if (copy.getStore() == null || affected.containsShard(copy.shardId)) {
+        copy.reconcileState();
+      }
+    }
     appliedState = state;
   }
 
