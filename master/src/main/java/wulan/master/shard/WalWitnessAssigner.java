@@ -1,5 +1,6 @@
 package wulan.master.shard;
 
+import org.jspecify.annotations.Nullable;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.TreeSet;
@@ -20,7 +21,8 @@ import wulan.state.witness.WalWitnesses;
 
 /**
  * Gives a process {@link WalWitnesses} in the state version in which it gets the only in-sync copy
- * of a shard. It must follow every component that changes a routing.
+ * of a shard, or the only active one, which saves its writes a request before the removal of the
+ * others. It must follow every component that changes a routing.
  */
 public final class WalWitnessAssigner implements MasterComponent {
   private final ChangeCursor changeCursor = new ChangeCursor();
@@ -36,27 +38,34 @@ public final class WalWitnessAssigner implements MasterComponent {
     ClusterState state = builder.getState();
     Set<ShardId> shardIds = new TreeSet<>(scanned ? Set.of() : state.listShardIds());
     scanned = true;
-    Set<NodeId> unwitnessedNodeIds = new HashSet<>();
+    Set<NodeId> changedNodeIds = new HashSet<>();
     for (StateChange change : changeCursor.readChanges(builder)) {
       if (change instanceof StateChange.PutShard putShard) {
         shardIds.add(putShard.shardId());
       } else if (change instanceof StateChange.PutNode(NodeInfo node)
-          && node.findWalWitnesses(node.identity().bootId()) == null) {
-        unwitnessedNodeIds.add(node.getId());
+          && (!node.online() || node.findWalWitnesses(node.identity().bootId()) == null)) {
+        changedNodeIds.add(node.getId());
       }
     }
-    shardIds.addAll(ShardLocations.listShards(state, unwitnessedNodeIds));
+    shardIds.addAll(ShardLocations.listShards(state, changedNodeIds));
     for (ShardId shardId : shardIds) {
       ShardRouting routing = state.getShard(shardId);
       if (routing == null) {
         continue;
       }
-      ShardCopy copy = routing.findSoleInSyncCopy();
+      ShardCopy copy = findSoleCopy(state, routing);
       NodeInfo node = copy == null ? null : builder.getState().getNode(copy.nodeId());
       if (copy != null && node != null && copy.isInSyncSince(node.identity().bootId())) {
         assignWitnesses(builder, node, 0, _ -> true);
       }
     }
+  }
+
+  private static @Nullable ShardCopy findSoleCopy(ClusterState state, ShardRouting routing) {
+    ShardCopy copy = routing.findSoleInSyncCopy();
+    return copy == null && routing.listActiveCopies(state).size() == 1
+        ? routing.findActivePrimary(state)
+        : copy;
   }
 
   /**

@@ -1,12 +1,11 @@
 package wulan.state.witness;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import wulan.runtime.NodeId;
 import wulan.state.ClusterState;
@@ -24,15 +23,7 @@ public record WalWitnesses(long bootId, long version, long walPosition, List<Nod
 
   private static final int MAX_NODE_COUNT = 3;
 
-  /** The smallest candidate is the best. */
-  private record Candidate(NodeId nodeId, int penalty, long rank) implements Comparable<Candidate> {
-    @Override
-    public int compareTo(Candidate other) {
-      return penalty != other.penalty
-          ? Integer.compare(penalty, other.penalty)
-          : Long.compare(rank, other.rank);
-    }
-  }
+  private record Candidate(NodeId nodeId, String host, int penalty, long rank) {}
 
   public WalWitnesses {
     nodeIds = List.copyOf(nodeIds);
@@ -70,24 +61,35 @@ public record WalWitnesses(long bootId, long version, long walPosition, List<Nod
 
   /**
    * Returns up to {@code count} of the {@code candidates} whose role matches {@code
-   * masterEligible}. It avoids a sort, since the loss of a zone makes every other node an owner.
+   * masterEligible}, on different hosts if that costs no penalty. It avoids a sort, since the loss
+   * of a zone makes every other node an owner.
    */
   private static List<NodeId> selectBest(
       NodeInfo owner, List<NodeInfo> candidates, boolean masterEligible, int count) {
-    PriorityQueue<Candidate> best = new PriorityQueue<>(Comparator.reverseOrder());
+    List<Candidate> remaining = new ArrayList<>();
     for (NodeInfo node : candidates) {
-      if (node.masterEligible() == masterEligible && count > 0) {
-        Candidate candidate =
-            new Candidate(node.getId(), computePenalty(owner, node), computeRank(owner, node));
-        if (best.size() < count || candidate.compareTo(best.element()) < 0) {
-          best.add(candidate);
-          if (best.size() > count) {
-            best.remove();
-          }
-        }
+      if (node.masterEligible() == masterEligible) {
+        remaining.add(
+            new Candidate(
+                node.getId(),
+                node.getAddress().host(),
+                computePenalty(owner, node),
+                computeRank(owner, node)));
       }
     }
-    return best.stream().map(Candidate::nodeId).collect(Collectors.toCollection(ArrayList::new));
+    List<NodeId> nodeIds = new ArrayList<>();
+    List<String> hosts = new ArrayList<>();
+    Comparator<Candidate> order =
+        Comparator.comparingInt(Candidate::penalty)
+            .thenComparing(candidate -> hosts.contains(candidate.host()))
+            .thenComparingLong(Candidate::rank);
+    while (nodeIds.size() < count && !remaining.isEmpty()) {
+      Candidate best = Collections.min(remaining, order);
+      remaining.remove(best);
+      nodeIds.add(best.nodeId());
+      hosts.add(best.host());
+    }
+    return nodeIds;
   }
 
   /** Prefers data nodes, then other zones than the owner's, then other hosts. */
