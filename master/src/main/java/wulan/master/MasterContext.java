@@ -1,5 +1,6 @@
 package wulan.master;
 
+import wulan.state.node.NodeInfo;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,14 @@ public interface MasterContext {
 
   /** Returns the latest heartbeat report of a data node in this term, or null. */
   @Nullable NodeReport getNodeReport(NodeId nodeId);
+
+  /**
+   * Returns for how long the slow {@code node} must at least stay late before its active copies are
+   * rebuilt on other nodes.
+   */
+  default long getRebuildDelayNanos(NodeInfo node) {
+    return 0;
+  }
 
   /**
    * Returns the results of {@code function} for {@code inputs}, which are compared by identity. It

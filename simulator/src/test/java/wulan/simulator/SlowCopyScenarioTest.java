@@ -74,6 +74,24 @@ class SlowCopyScenarioTest {
     assertThat(load.getInSyncRemovalCount()).isZero();
   }
 
+  @Test
+  void frozenSlowNodeThatHasAnsweredLateDelaysWritesForLessThanFourSeconds() {
+    startLoad(1, Settings.EMPTY);
+    setAllocationMode("none");
+    markAsSlow(replica);
+    runSeconds(2);
+    replica.getMachine().setPaused(true);
+    simulation.runFor(Nanos.ofMillis(600));
+    replica.getMachine().setPaused(false);
+    simulation.runFor(Nanos.ofMillis(100));
+    load.takeMaxWriteMillis();
+
+    stopNode(replica);
+    runSeconds(8);
+
+    assertThat(load.takeMaxWriteMillis()).isLessThan(4000);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 10})
   void slowCopyRejoinsAfterASinglePause(int pauseSeconds) {

@@ -47,7 +47,8 @@ public interface ClusterView {
    * Calls back once a state lease covers the time of this call, inline if one already does. The
    * lease can have ended by then. Fails with a 503 {@code cluster_block_exception} after {@code
    * timeoutNanos}. While {@link #hasRecentLease} holds, the timeout is at least 1 s, so that a
-   * short one does not turn a lapse into a failure. Every client request starts here.
+   * short one does not turn a lapse into a failure. If it expires during a pause of this process,
+   * it is extended once by 1 s. Every client request starts here.
    */
   void awaitLease(long timeoutNanos, Callback<ClusterState> callback);
 

@@ -8,6 +8,7 @@ import wulan.lease.LeaseHolder;
 import wulan.lease.LeaseReply;
 import wulan.lease.LeaseRequest;
 import wulan.lease.LeaseTimeouts;
+import wulan.master.protocol.RenewalQuery;
 import wulan.runtime.Cancellable;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
@@ -50,6 +51,12 @@ final class LeaseService {
     this.holder = new LeaseHolder(identity);
     lane.network().registerHandler(LeaseRequest.class, this::handleRequest);
     lane.network().registerHandler(LeaseReply.class, this::handleReply);
+    runtime
+        .getLane(Lane.Kind.STATE)
+        .rpc()
+        .registerHandler(
+            RenewalQuery.class,
+            (_, _, reply) -> reply.onSuccess(new RenewalQuery.Response(view.getRenewalAgeNanos())));
   }
 
   /** {@code listener} receives the sender of each request of this cluster. Thread-safe. */
@@ -103,7 +110,10 @@ final class LeaseService {
           lane.scheduler()
               .scheduleTask(
                   LeaseTimeouts.FALLBACK_DELAY_NANOS,
-                  () -> sendRequest(started.request(), started.fallbackAddresses()));
+                  () -> {
+                    holder.recordFallback();
+                    sendRequest(started.request(), started.fallbackAddresses());
+                  });
     }
     sendRequest(started.request(), started.addresses());
   }

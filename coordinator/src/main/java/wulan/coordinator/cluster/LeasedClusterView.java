@@ -23,6 +23,9 @@ import wulan.state.node.NodeInfo;
 final class LeasedClusterView implements ClusterView {
   private static final long MIN_LAPSE_WAIT_NANOS = Nanos.ofSeconds(1);
 
+  /** A timer that fires this late shows that the process or its data loop has paused. */
+  private static final long PAUSE_NANOS = Nanos.ofMillis(50);
+
   private final class Waiter {
     final Predicate<ClusterState> condition;
     final Callback<ClusterState> callback;
@@ -92,16 +95,35 @@ final class LeasedClusterView implements ClusterView {
 
   @Override
   public void awaitLease(long timeoutNanos, Callback<ClusterState> callback) {
-    awaitLeaseUntilTimeout(
-        timeoutNanos < MIN_LAPSE_WAIT_NANOS && hasRecentLease()
-            ? MIN_LAPSE_WAIT_NANOS
-            : timeoutNanos,
-        callback);
+    long arrivalNanos = scheduler.getLeaseNanos();
+    if (isCovered(arrivalNanos)) {
+      callback.onSuccess(state);
+      return;
+    }
+    long waitNanos =
+        hasRecentLease() ? Math.max(MIN_LAPSE_WAIT_NANOS, timeoutNanos) : timeoutNanos;
+    awaitCoverage(
+        arrivalNanos,
+        waitNanos,
+        Callback.createCallback(
+            callback::onSuccess,
+            failure -> {
+              // After a pause of this process, the timer fires before a renewal can arrive.
+              if (scheduler.getLeaseNanos() - arrivalNanos - waitNanos >= PAUSE_NANOS) {
+                awaitCoverage(arrivalNanos, MIN_LAPSE_WAIT_NANOS, callback);
+              } else {
+                callback.onFailure(failure);
+              }
+            }));
   }
 
   @Override
   public void awaitLeaseUntilTimeout(long timeoutNanos, Callback<ClusterState> callback) {
-    long arrivalNanos = scheduler.getLeaseNanos();
+    awaitCoverage(scheduler.getLeaseNanos(), timeoutNanos, callback);
+  }
+
+  private void awaitCoverage(
+      long arrivalNanos, long timeoutNanos, Callback<ClusterState> callback) {
     if (isCovered(arrivalNanos)) {
       callback.onSuccess(state);
       return;
@@ -128,6 +150,14 @@ final class LeasedClusterView implements ClusterView {
     long graceEndNanos =
         leaseExpiryNanos == 0 ? 0 : leaseExpiryNanos + LeaseTimeouts.HEALTH_GRACE_NANOS;
     return online && !surrendered && scheduler.getLeaseNanos() < graceEndNanos;
+  }
+
+  /** Returns the time since the start of the round that gave the latest lease. Thread-safe. */
+  long getRenewalAgeNanos() {
+    long expiryNanos = leaseExpiryNanos;
+    return expiryNanos == 0
+        ? Long.MAX_VALUE
+        : scheduler.getLeaseNanos() - expiryNanos + LeaseTimeouts.LEASE_NANOS;
   }
 
   /** Returns whether a request that arrived at {@code arrivalNanos} can be served now. */

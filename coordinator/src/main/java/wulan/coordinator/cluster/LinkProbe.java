@@ -98,12 +98,15 @@ final class LinkProbe {
     if (peerWindows.isEmpty()) {
       return 0;
     }
-    long[] delays =
-        Stream.concat(Stream.of(heartbeatWindow), peerWindows.values().stream())
-            .mapToLong(Window::computeDelayNanos)
-            .sorted()
-            .toArray();
-    return delays[late && peerWindows.size() == PEER_COUNT ? 1 : 0];
+    List<Window> windows =
+        Stream.concat(Stream.of(heartbeatWindow), peerWindows.values().stream()).toList();
+    long[] delays = windows.stream().mapToLong(Window::computeDelayNanos).sorted().toArray();
+    if (peerWindows.size() < PEER_COUNT) {
+      return delays[0];
+    }
+    // Random losses seldom recur on all paths at once, so one sample suffices on the best path.
+    long commonNanos = windows.stream().mapToLong(Window::getMaxNanos).min().orElseThrow();
+    return late ? delays[1] : Math.min(delays[1], commonNanos);
   }
 
   void recordHeartbeat(long roundTripNanos, ClusterState state) {

@@ -60,7 +60,7 @@ public final class Allocator implements MasterComponent {
     searchLoads = new SearchLoads(tracker, scheduler.getNanos());
     gate = new FailoverGate(tracker);
     rules = new PlacementRules(context, tracker);
-    DemandAssessor assessor = new DemandAssessor(tracker, rules, scheduler);
+    DemandAssessor assessor = new DemandAssessor(tracker, rules, context);
     TargetSelector selector = new TargetSelector(tracker, rules, scheduler.getRandom());
     model = new LoadModel(tracker, rules, searchLoads);
     GroupPlanner planner = new GroupPlanner(tracker, rules, model, scheduler);

@@ -1,5 +1,6 @@
 package wulan.master.allocation;
 
+import wulan.master.MasterContext;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -34,12 +35,14 @@ final class DemandAssessor {
 
   private final PlacementTracker tracker;
   private final PlacementRules rules;
+  private final MasterContext context;
   private final Scheduler scheduler;
 
-  DemandAssessor(PlacementTracker tracker, PlacementRules rules, Scheduler scheduler) {
+  DemandAssessor(PlacementTracker tracker, PlacementRules rules, MasterContext context) {
     this.tracker = tracker;
     this.rules = rules;
-    this.scheduler = scheduler;
+    this.context = context;
+    this.scheduler = context.getScheduler();
   }
 
   ShardDemand assessShard(TrackedShard shard) {
@@ -92,6 +95,12 @@ final class DemandAssessor {
                       + (setsDelay(index) && !copy.node().excluded
                           ? MAX_SLOW_COPY_DELAY_NANOS
                           : SLOW_COPY_DELAY_NANOS));
+          if (!copy.node().excluded) {
+            long delayNanos = context.getRebuildDelayNanos(copy.node().info);
+            dueNanos =
+                Math.max(
+                    dueNanos, scheduler.getNanos() + Math.min(delayNanos, SLOW_COPY_DELAY_NANOS));
+          }
         }
         if (dueNanos <= scheduler.getNanos()) {
           return demandCopy(shard, copy, activeCount);

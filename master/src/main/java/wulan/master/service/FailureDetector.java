@@ -24,7 +24,8 @@ import wulan.state.settings.ClusterSettings;
  * <p>Time is counted in ticks of that loop, so a pause of the master makes no node look silent. The
  * timeout grows with the recent lateness of a node, of its host or of the whole cluster, with
  * repeated evictions of the node, while it is slow, and while most nodes are silent. {@link
- * EarlyMarks} shortens it for a few nodes.
+ * EarlyMarks} shortens it for a few nodes, and {@link SharedSilence} fixes it for a silent host or
+ * zone.
  */
 final class FailureDetector {
   static final long TICK_NANOS = Nanos.ofMillis(100);
@@ -32,8 +33,14 @@ final class FailureDetector {
   private static final int SILENCE_TICKS = 15;
   private static final int MAX_SILENCE_TICKS = 100;
 
+  /** For a node that renews its lease. It covers three losses of one packet, which take 1.4 s. */
+  private static final int RENEWING_SILENCE_TICKS = 22;
+
   /** A node that has been silent this long has missed a heartbeat. */
   private static final int OVERDUE_TICKS = 2 * HEARTBEAT_TICKS;
+
+  /** Leaves two ticks for a {@link LeaseRenewals} query before an early mark. */
+  private static final int STALLED_CONNECTION_TICKS = 4;
 
   /** A longer wait for a reply is a failure, and predicts no further lateness. */
   private static final int MAX_REPLY_LATENESS_TICKS = 35;
@@ -82,7 +89,9 @@ final class FailureDetector {
   private final Consumer<Suspicion> onSuspicion;
   private final Consumer<Set<NodeIdentity>> onIsolation;
   private final NodeContacts contacts;
+  private final LeaseRenewals renewals;
   private final EarlyMarks earlyMarks;
+  private final SharedSilence sharedSilence;
   private final Map<NodeIdentity, Observation> observations = new LinkedHashMap<>();
   private ClusterState state;
   private long tick = MAX_SILENCE_TICKS;
@@ -98,12 +107,15 @@ final class FailureDetector {
   FailureDetector(
       Network network,
       NodeContacts contacts,
+      LeaseRenewals renewals,
       ClusterState state,
       Consumer<Suspicion> onSuspicion,
       Consumer<Set<NodeIdentity>> onIsolation) {
     this.contacts = contacts;
+    this.renewals = renewals;
     this.onIsolation = onIsolation;
     this.earlyMarks = new EarlyMarks(contacts);
+    this.sharedSilence = new SharedSilence(contacts);
     this.network = network;
     this.state = state;
     this.onSuspicion = onSuspicion;
@@ -152,6 +164,7 @@ final class FailureDetector {
     pairs.recordHeartbeat(state, sender, heartbeat.report().unreachablePeers(), tick * TICK_NANOS);
     observation.stalledNanos = heartbeat.report().stalledNanos();
     observation.delayNanos = heartbeat.report().delayNanos();
+    earlyMarks.recordDelay(sender, observation.delayNanos, tick);
     observation.pendingSyncNanos = heartbeat.report().oldestPendingSyncNanos();
     observation.missedReplyCount =
         heartbeat.masterTick() > observation.roundTripTick ? 0 : observation.missedReplyCount + 1;
@@ -191,6 +204,7 @@ final class FailureDetector {
             .count();
     boolean massSilence = overdueCount > 2 && overdueCount * 2 > watched.size();
     ToDoubleFunction<NodeInfo> latenessTicks = computeLateness(nodes);
+    sharedSilence.updateSilences(nodes);
     for (int i = 0; i < nodes.size(); i++) {
       Observation observation = watched.get(i);
       if (tick - observation.evictionTick > EVICTION_MEMORY_TICKS) {
@@ -216,8 +230,13 @@ final class FailureDetector {
     Predicate<NodeInfo> overdue =
         node ->
             tick >= watchNode(node).earlyMarkTick
+                && !sharedSilence.isHostPaused(node)
+                && !renewals.isRenewing(node.identity())
                 && (missesReplies.test(node)
                     || earlyMarks.isSilent(node, latenessTicks.applyAsDouble(node)));
+    unsuspectedNodes.stream()
+        .filter(this::hasStalledConnection)
+        .forEach(node -> renewals.queryProcess(node.identity()));
     for (NodeInfo node : earlyMarks.selectNodes(state, unsuspectedNodes, overdue, tick)) {
       suspectNode(
           node,
@@ -235,6 +254,13 @@ final class FailureDetector {
                   tick - entry.getValue().heartbeatTick > MAX_SILENCE_TICKS
                       && state.findProcess(entry.getKey()) == null);
     }
+  }
+
+  /** Returns whether requests of {@code node} or replies to it are missing, while others flow. */
+  private boolean hasStalledConnection(NodeInfo node) {
+    return (contacts.getSilenceTicks(node.identity()) >= STALLED_CONNECTION_TICKS
+            || watchNode(node).missedReplyCount > 0)
+        && !sharedSilence.isHostPaused(node);
   }
 
   private void checkPairs() {
@@ -299,12 +325,12 @@ final class FailureDetector {
             latenessByHost.getOrDefault(node.getAddress().host(), 0.0));
   }
 
-  /** Returns the lateness that a tenth of {@code nodes}, and at least two, have reached. */
+  /** Returns the lateness that a quarter of {@code nodes}, and at least two, have reached. */
   private double computeSharedLateness(List<NodeInfo> nodes) {
     double[] latenesses = nodes.stream().mapToDouble(this::getOwnLateness).sorted().toArray();
     return latenesses.length < 2
         ? 0
-        : latenesses[latenesses.length - Math.max(2, latenesses.length / 10)];
+        : latenesses[latenesses.length - Math.max(2, latenesses.length / 4)];
   }
 
   private double getOwnLateness(NodeInfo node) {
@@ -316,8 +342,16 @@ final class FailureDetector {
    * replicas themselves. So it is delayed, unless a primary on that node needs a failover.
    */
   private long computeTimeoutTicks(NodeInfo node, ToDoubleFunction<NodeInfo> latenessTicks) {
+    if (sharedSilence.hasZoneFailed(node)) {
+      return SILENCE_TICKS;
+    } else if (sharedSilence.isHostPaused(node)) {
+      return MAX_SILENCE_TICKS;
+    }
     Observation observation = watchNode(node);
     long timeoutTicks = SILENCE_TICKS + (long) (2 * latenessTicks.applyAsDouble(node));
+    if (renewals.isRenewing(node.identity())) {
+      timeoutTicks = Math.max(timeoutTicks, RENEWING_SILENCE_TICKS);
+    }
     int doublingCount =
         node.slow()
                 && (tick - observation.heartbeatTick <= timeoutTicks

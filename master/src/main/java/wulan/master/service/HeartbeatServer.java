@@ -30,6 +30,10 @@ import wulan.state.node.NodeInfo;
 final class HeartbeatServer {
   private static final Logger LOGGER = LoggerFactory.getLogger(HeartbeatServer.class);
   private static final long WARNING_INTERVAL_NANOS = Nanos.ofSeconds(10);
+
+  /** Below the timeout of an election. */
+  private static final long MAX_CONFIRMATION_AGE_NANOS = Nanos.ofSeconds(1);
+
   private static final int PROBE_INTERVAL_TICKS = 20;
   private static final int MAX_UNJOINED_CHECK_COUNT = 2;
   private static final int STALLED_STATE_LOOP_TICKS = 50;
@@ -40,6 +44,7 @@ final class HeartbeatServer {
   private final ReachSurvey reachSurvey;
   private final List<NodeAddress> masters;
   private final NodeContacts contacts = new NodeContacts();
+  private final LeaseRenewals renewals;
   private @Nullable Session session;
   private long stateLoopTaskCount;
 
@@ -85,6 +90,7 @@ final class HeartbeatServer {
     this.identity = runtime.getIdentity();
     this.lane = runtime.getLane(Lane.Kind.CONTROL);
     this.stateLoop = runtime.getLane(Lane.Kind.STATE).scheduler();
+    this.renewals = new LeaseRenewals(runtime);
     this.raft = raft;
     this.reachSurvey = reachSurvey;
     lane.network().registerHandler(Heartbeat.class, this::handleHeartbeat);
@@ -113,6 +119,7 @@ final class HeartbeatServer {
                         new FailureDetector(
                             lane.network(),
                             contacts,
+                            renewals,
                             state,
                             suspicion ->
                                 stateLoop.executeTask(() -> masterTerm.handleSuspicion(suspicion)),
@@ -138,6 +145,7 @@ final class HeartbeatServer {
 
   private void handleTick() {
     contacts.handleTick();
+    renewals.handleTick();
     long taskCount = stateLoop.getStartedTaskCount();
     stalledTickCount = taskCount == stateLoopTaskCount ? stalledTickCount + 1 : 0;
     stateLoopTaskCount = taskCount;
@@ -184,7 +192,9 @@ final class HeartbeatServer {
   private void logMissingHistory(
       Session current, NodeIdentity sender, StateLineage.Position position) {
     long nowNanos = lane.scheduler().getNanos();
-    if (nowNanos >= current.nextWarningNanos) {
+    // After a pause, this master can have a successor whose versions the node has applied.
+    if (nowNanos >= current.nextWarningNanos
+        && nowNanos - raft.getConfirmedNanos(current.term) < MAX_CONFIRMATION_AGE_NANOS) {
       current.nextWarningNanos = nowNanos + WARNING_INTERVAL_NANOS;
       LOGGER.warn(
           "the node at {} cannot join: {}",

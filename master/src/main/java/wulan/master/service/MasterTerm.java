@@ -51,9 +51,6 @@ import wulan.state.node.NodeReport;
  * next version. A batch that changes nothing adds no version: a quorum only confirms the term.
  */
 final class MasterTerm implements MasterContext {
-  /** Every version costs a message to each node, so a large cluster gets fewer and larger ones. */
-  private static final long BATCH_INTERVAL_NANOS_PER_NODE = 50_000;
-
   /** A batch takes no further request once those so far have changes of this encoded size. */
   private static final long MAX_BATCH_BYTES = 4 << 20;
 
@@ -88,11 +85,11 @@ final class MasterTerm implements MasterContext {
   private final Map<Class<?>, Rpc.Handler<Message, Message>> queryHandlers = new HashMap<>();
   private final Function<MasterContext, List<MasterComponent>> componentFactory;
   private final ComponentChain components = new ComponentChain();
+  private final BatchPacer pacer = new BatchPacer();
   private MetadataLimits limits = new MetadataLimits();
   private long batchBytes;
   private boolean batchInFlight = true;
   private boolean batchScheduled;
-  private long nextBatchNanos;
   private boolean proposalNeeded;
   private boolean masterNamed;
   private boolean componentsStarted;
@@ -150,6 +147,11 @@ final class MasterTerm implements MasterContext {
   @Override
   public @Nullable NodeReport getNodeReport(NodeId nodeId) {
     return reports.get(nodeId);
+  }
+
+  @Override
+  public long getRebuildDelayNanos(NodeInfo node) {
+    return slowNodeDetector.getRebuildDelayNanos(node);
   }
 
   @Override
@@ -252,6 +254,7 @@ final class MasterTerm implements MasterContext {
 
   void handleSuspicion(Suspicion suspicion) {
     membership.addSuspicion(suspicion);
+    pacer.resetBurst();
     scheduleBatch();
   }
 
@@ -331,7 +334,7 @@ final class MasterTerm implements MasterContext {
             batchScheduled = false;
             runBatch();
           };
-      long delayNanos = nextBatchNanos - scheduler.getNanos();
+      long delayNanos = pacer.computeDelayNanos(scheduler.getNanos());
       if (delayNanos > 0) {
         scheduler.scheduleTask(delayNanos, batch);
       } else {
@@ -479,7 +482,7 @@ final class MasterTerm implements MasterContext {
     }
     if (data != null) {
       batchInFlight = true;
-      nextBatchNanos = scheduler.getNanos() + state.nodes().size() * BATCH_INTERVAL_NANOS_PER_NODE;
+      pacer.recordVersion(state.nodes().size(), scheduler.getNanos());
       proposalNeeded = false;
       controlLoop.executeTask(() -> raft.proposeEntry(term, data));
     } else if (hasRequests) {

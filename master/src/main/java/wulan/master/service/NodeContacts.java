@@ -13,8 +13,14 @@ final class NodeContacts {
   /** A process sends a request in each tick, which can arrive in the next one. */
   private static final int TIMELY_TICKS = 2;
 
-  /** A longer silence is a failure, and predicts no further lateness. */
-  private static final int MAX_PAUSE_TICKS = 15;
+  /**
+   * The longest silence that a pause of 1.5 s causes. A longer one is a failure, and predicts no
+   * further lateness.
+   */
+  private static final int MAX_PAUSE_TICKS = 15 + TIMELY_TICKS;
+
+  /** Above the delays of busy hosts, and below the silence that causes an early mark. */
+  private static final int ISOLATION_TICKS = 4;
 
   private static final int RETENTION_TICKS = 100;
   private static final double LATENESS_DECAY_PER_TICK = 0.99;
@@ -45,14 +51,14 @@ final class NodeContacts {
   void handleTick() {
     tick++;
     contacts.values().removeIf(contact -> tick - contact.tick > RETENTION_TICKS);
-    int timelyCount = 0;
+    int heardCount = 0;
     for (Contact contact : contacts.values()) {
       if (tick - contact.tick <= TIMELY_TICKS) {
         contact.latenessTicks *= LATENESS_DECAY_PER_TICK;
-        timelyCount++;
       }
+      heardCount += tick - contact.tick <= ISOLATION_TICKS ? 1 : 0;
     }
-    if (2 * timelyCount <= contacts.size()) {
+    if (2 * heardCount <= contacts.size()) {
       isolatedTick = tick;
     }
   }
@@ -69,6 +75,12 @@ final class NodeContacts {
   boolean isTimely(NodeIdentity process) {
     Contact contact = contacts.get(process);
     return contact != null && tick - contact.tick <= TIMELY_TICKS;
+  }
+
+  /** Returns whether {@code process} is silent, for no longer than a pause can explain. */
+  boolean isPaused(NodeIdentity process) {
+    Contact contact = contacts.get(process);
+    return contact != null && !isTimely(process) && tick - contact.tick <= MAX_PAUSE_TICKS;
   }
 
   /** Returns the longest recent silence of {@code process} beyond a timely one, which decays. */

@@ -39,8 +39,11 @@ final class ReachSurvey {
   @TypeId(28419)
   record ReachReport(int nodeCount) implements Message {}
 
-  /** An uninterrupted series of reports in which a follower reached more nodes than this master. */
-  private record Superiority(long startNanos, long latestNanos) {}
+  /**
+   * An uninterrupted series of reports of a follower, whose lowest count this master has not
+   * reached. While nodes are starting, a master that only lags behind the follower reaches it.
+   */
+  private record Superiority(long startNanos, long latestNanos, int minNodeCount) {}
 
   private final Lane lane;
   private final NodeId localId;
@@ -135,12 +138,17 @@ final class ReachSurvey {
     if (report.nodeCount() <= localCount) {
       return;
     }
-    long startNanos =
-        previous == null || nowNanos - previous.latestNanos() > VALIDITY_NANOS
-            ? nowNanos
-            : previous.startNanos();
-    if (nowNanos - startNanos < SUPERIORITY_NANOS) {
-      superiorities.put(sender.address(), new Superiority(startNanos, nowNanos));
+    Superiority current =
+        previous == null
+                || nowNanos - previous.latestNanos() > VALIDITY_NANOS
+                || previous.minNodeCount() <= localCount
+            ? new Superiority(nowNanos, nowNanos, report.nodeCount())
+            : new Superiority(
+                previous.startNanos(),
+                nowNanos,
+                Math.min(previous.minNodeCount(), report.nodeCount()));
+    if (nowNanos - current.startNanos() < SUPERIORITY_NANOS) {
+      superiorities.put(sender.address(), current);
       return;
     }
     LOGGER.warn(

@@ -69,6 +69,9 @@ final class SlowNodeDetector implements MasterComponent {
 
     long clearNanos = CLEAR_NANOS;
     long coldUntilNanos;
+
+    /** The further lateness after which the copies of the slow node are rebuilt. */
+    long rebuildDelayNanos;
   }
 
   private static final class HostRecord {
@@ -82,6 +85,7 @@ final class SlowNodeDetector implements MasterComponent {
   private final MasterContext context;
   private final Map<NodeIdentity, NodeRecord> nodeRecords = new HashMap<>();
   private final Map<String, HostRecord> hostRecords = new HashMap<>();
+  private final SlowCopyPolicy copyPolicy = new SlowCopyPolicy();
 
   /** The processes that the failure detector has reported since the previous batch. */
   private final Set<NodeIdentity> isolatedProcesses = new HashSet<>();
@@ -97,6 +101,11 @@ final class SlowNodeDetector implements MasterComponent {
   /** Reports online {@code processes} that several data nodes cannot exchange messages with. */
   void addIsolatedProcesses(Set<NodeIdentity> processes) {
     isolatedProcesses.addAll(processes);
+  }
+
+  /** See {@link MasterContext#getRebuildDelayNanos}. */
+  long getRebuildDelayNanos(NodeInfo node) {
+    return getRecord(node).rebuildDelayNanos;
   }
 
   @Override
@@ -163,6 +172,11 @@ final class SlowNodeDetector implements MasterComponent {
     NodeRecord record = getRecord(node);
     long maxNanos = node.slow() ? record.clearNanos : NODE_MARK_NANOS;
     record.lateNanos = Math.clamp(record.lateNanos + lateNanos, 0, maxNanos);
+    if (record.rebuildDelayNanos > 0) {
+      record.rebuildDelayNanos =
+          Math.clamp(
+              record.rebuildDelayNanos - lateNanos, 0, SlowCopyPolicy.LASTING_LATENESS_NANOS);
+    }
     if (node.slow() && record.lateNanos == 0) {
       LOGGER.info("node {} ({}) is no longer slow", node.name(), node.getId());
       record.clearNanos = CLEAR_NANOS;
@@ -258,6 +272,12 @@ final class SlowNodeDetector implements MasterComponent {
     NodeRecord record = getRecord(node);
     record.clearNanos = clearNanos;
     record.lateNanos = clearNanos;
+    String host = node.getAddress().host();
+    List<NodeInfo> otherNodes =
+        listUnmarkedNodes(builder).stream()
+            .filter(other -> !other.getAddress().host().equals(host))
+            .toList();
+    record.rebuildDelayNanos = copyPolicy.recordMark(host, listDelays(otherNodes), lastMarkNanos);
     builder.applyChange(new StateChange.PutNode(node.withSlow(true)));
   }
 
@@ -266,7 +286,12 @@ final class SlowNodeDetector implements MasterComponent {
         node.identity(),
         _ -> {
           NodeRecord record = new NodeRecord();
-          record.lateNanos = node.slow() ? CLEAR_NANOS : 0;
+          if (node.slow()) {
+            record.lateNanos = CLEAR_NANOS;
+            record.rebuildDelayNanos =
+                copyPolicy.recordMark(
+                    node.getAddress().host(), new long[0], context.getScheduler().getNanos());
+          }
           // The first check of a term finds the processes that have joined earlier.
           boolean restarted = checkNanos != 0 && !node.earlierBoots().isEmpty();
           record.coldUntilNanos = restarted ? checkNanos + WARM_UP_NANOS : Long.MIN_VALUE;

@@ -330,15 +330,18 @@ public final class InSyncTracker {
    * known as such before its next pause.
    */
   private boolean hasSlowCopyFailed(ReplicaProgress replica) {
-    PeerProber.Status status = context.peerProber.probePeer(replica.node);
-    return (status == PeerProber.Status.UNREACHABLE && replica.needsProbe())
-        || replica.exceedsMaxLag();
+    return (isSlowNodeSilent(replica) && replica.needsProbe()) || replica.exceedsMaxLag();
   }
 
   private boolean canSlowCopyRejoin(ReplicaProgress replica) {
     return rejoinableReplicas.contains(replica)
         && replica.isRejoinDue(context.scheduler.getNanos())
-        && context.peerProber.probePeer(replica.node) != PeerProber.Status.UNREACHABLE;
+        && !isSlowNodeSilent(replica);
+  }
+
+  private boolean isSlowNodeSilent(ReplicaProgress replica) {
+    return context.peerProber.probePeer(replica.node) == PeerProber.Status.UNREACHABLE
+        || context.peerProber.isLastinglySilent(replica.node);
   }
 
   /**

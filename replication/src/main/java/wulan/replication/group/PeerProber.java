@@ -20,6 +20,12 @@ public final class PeerProber {
   private static final long PING_TIMEOUT_NANOS = Nanos.ofSeconds(3);
   private static final long UNREACHABLE_NANOS = Nanos.ofMillis(800);
 
+  /** A peer whose lateness is known gets fewer pings, because all its partners send them. */
+  private static final long LATE_PING_INTERVAL_NANOS = Nanos.ofMillis(600);
+
+  /** No pause of a late peer's host is expected to last this long. */
+  private static final long LASTING_SILENCE_NANOS = Nanos.ofMillis(2500);
+
   /** A round trip or a delay of the peer's data loop from which the peer is late. */
   private static final long LATE_NANOS = Nanos.ofMillis(300);
 
@@ -66,6 +72,15 @@ public final class PeerProber {
   }
 
   /**
+   * Returns whether {@code node} has answered no ping for longer than its lateness explains. Call
+   * {@link #probePeer} first.
+   */
+  boolean isLastinglySilent(NodeIdentity node) {
+    Peer peer = peers.get(node);
+    return peer != null && dataLoop.getNanos() - peer.silenceStartNanos >= LASTING_SILENCE_NANOS;
+  }
+
+  /**
    * Returns the peers that are unreachable now. These are pinged on after their replicas have been
    * removed, so that the master learns when a partition has ended. Call it once a ping interval.
    */
@@ -96,7 +111,9 @@ public final class PeerProber {
       // It has answered the last ping, and a longer interval until the next one is no silence.
       peer.silenceStartNanos = Math.max(peer.silenceStartNanos, nowNanos - PING_INTERVAL_NANOS);
     }
-    if (nowNanos - peer.pingNanos >= PING_INTERVAL_NANOS) {
+    boolean recentlyLate = nowNanos - peer.lateAnswerNanos < MEMORY_NANOS / 2;
+    if (nowNanos - peer.pingNanos
+        >= (recentlyLate ? LATE_PING_INTERVAL_NANOS : PING_INTERVAL_NANOS)) {
       peer.pingNanos = nowNanos;
       controlLane.scheduler().executeTask(() -> sendPing(node, peer));
     }
