@@ -1,6 +1,5 @@
 package wulan.lease;
 
-import wulan.state.backup.BackupChange;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -13,6 +12,7 @@ import wulan.runtime.NodeIdentity;
 import wulan.runtime.ShardId;
 import wulan.state.ClusterState;
 import wulan.state.StateChange;
+import wulan.state.backup.BackupChange;
 import wulan.state.node.NodeInfo;
 import wulan.state.shard.ShardRouting;
 

@@ -49,7 +49,7 @@ final class WitnessSelector {
             .sorted(
                 Comparator.comparing(NodeInfo::masterEligible)
                     .thenComparing(isMember.negate()::test)
-.thenComparing(node -> node.slow() && !isMember.test(node)))
+                    .thenComparing(node -> node.slow() && !isMember.test(node)))
             .toList();
     List<NodeInfo> selected = spreadNodes(candidates);
     limitLargestDomain(selected, hasTwoComparableZones(candidates));

@@ -1,15 +1,15 @@
 package wulan.lease;
 
-import wulan.state.StateChange;
-import wulan.state.backup.BackupChange;
-import wulan.runtime.IndexUuid;
-import wulan.runtime.ShardId;
-import wulan.state.ClusterState;
-import wulan.state.node.NodeInfo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.ShardId;
+import wulan.state.ClusterState;
+import wulan.state.StateChange;
+import wulan.state.backup.BackupChange;
+import wulan.state.node.NodeInfo;
 
 class LeaseGrantorTest {
   private final NodeInfo node = TestStates.createNode(0, "", "host");

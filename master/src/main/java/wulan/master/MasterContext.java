@@ -1,6 +1,5 @@
 package wulan.master;
 
-import wulan.state.node.NodeInfo;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +8,7 @@ import wulan.runtime.network.Message;
 import wulan.runtime.network.Request;
 import wulan.runtime.network.Rpc;
 import wulan.runtime.task.Scheduler;
+import wulan.state.node.NodeInfo;
 import wulan.state.node.NodeReport;
 
 /** What a {@link MasterComponent} knows beyond the cluster state. State loop only. */

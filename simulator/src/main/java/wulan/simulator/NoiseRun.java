@@ -1,12 +1,5 @@
 package wulan.simulator;
 
-import wulan.state.shard.ShardCopy;
-import wulan.state.shard.ShardRouting;
-import wulan.state.node.NodeInfo;
-import wulan.api.document.WriteOptions;
-import wulan.state.settings.Settings;
-import wulan.state.ClusterState;
-import wulan.state.index.IndexMetadata;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -16,16 +9,23 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import wulan.api.document.WriteOptions;
 import wulan.coordinator.search.routing.Preference;
 import wulan.runtime.Nanos;
 import wulan.runtime.ShardId;
 import wulan.simulation.Simulation;
+import wulan.simulator.cluster.ClusterShape;
 import wulan.simulator.cluster.NodeProcess;
 import wulan.simulator.cluster.SimulatedCluster;
 import wulan.simulator.cluster.SimulatedNode;
 import wulan.simulator.fault.MessageKinds;
 import wulan.simulator.fault.NoisyHosts;
-import wulan.simulator.cluster.ClusterShape;
+import wulan.state.ClusterState;
+import wulan.state.index.IndexMetadata;
+import wulan.state.node.NodeInfo;
+import wulan.state.settings.Settings;
+import wulan.state.shard.ShardCopy;
+import wulan.state.shard.ShardRouting;
 
 /**
  * Runs steady writes and searches on a cluster of {@link NoisyHosts} in three zones, first without

@@ -122,7 +122,8 @@ public final class SimulateCommand implements Callable<Integer> {
       try (TracePrinter _ =
           trace == Trace.NONE
               ? null
-              : new TracePrinter(run.getSimulation(), output, Level.DEBUG, trace == Trace.MESSAGES)) {
+              : new TracePrinter(
+                  run.getSimulation(), output, Level.DEBUG, trace == Trace.MESSAGES)) {
         recordResult(run.executeRun(), output);
       }
     }

@@ -1,25 +1,5 @@
 package wulan.simulator;
 
-import wulan.simulation.CpuModel;
-import wulan.runtime.network.Lane;
-import org.junit.jupiter.params.provider.CsvSource;
-import wulan.state.witness.WalWitnesses;
-import wulan.state.ClusterState;
-import wulan.runtime.network.NodeAddress;
-import wulan.runtime.NodeId;
-import wulan.state.node.NodeInfo;
-import wulan.runtime.Callback;
-import wulan.simulator.cluster.NodeProcess;
-import wulan.lease.LeaseReply;
-import wulan.lease.LeaseRequest;
-import wulan.state.witness.WalWitnessRequest;
-import wulan.runtime.Nanos;
-import wulan.state.settings.Settings;
-import wulan.runtime.Cancellable;
-import wulan.state.index.IndexMetadata;
-import wulan.simulator.cluster.SimulatedNode;
-import wulan.simulator.cluster.ClusterShape;
-import wulan.simulation.Simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -30,8 +10,28 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import wulan.lease.LeaseReply;
+import wulan.lease.LeaseRequest;
+import wulan.runtime.Callback;
+import wulan.runtime.Cancellable;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeId;
+import wulan.runtime.network.Lane;
+import wulan.runtime.network.NodeAddress;
+import wulan.simulation.CpuModel;
+import wulan.simulation.Simulation;
+import wulan.simulator.cluster.ClusterShape;
+import wulan.simulator.cluster.NodeProcess;
+import wulan.simulator.cluster.SimulatedNode;
 import wulan.simulator.fault.MessageKinds;
+import wulan.state.ClusterState;
+import wulan.state.index.IndexMetadata;
+import wulan.state.node.NodeInfo;
+import wulan.state.settings.Settings;
+import wulan.state.witness.WalWitnessRequest;
+import wulan.state.witness.WalWitnesses;
 
 /**
  * Pauses and delays that the nodes of a host share, among nine hosts of two data nodes in three
@@ -55,7 +55,11 @@ class NoisyHostScenarioTest {
     checked.waitUntilGreen(_ -> true);
     checked.admin.createIndex(
         dataNodes.getFirst().getProcess(),
-        checked.admin.describeIndex("listings", 36, 1, Settings.EMPTY),
+        checked.admin.describeIndex(
+            "listings",
+            36,
+            1,
+            Settings.EMPTY.withSetting("index.routing.allocation.group_size", "4")),
         indices::add);
     checked.waitUntilGreen(_ -> true);
     runMillis(5000);
@@ -142,7 +146,8 @@ class NoisyHostScenarioTest {
             .addRetransmissionRule(
                 (source, destination, message) ->
                     List.of(source, destination)
-                                .equals(delaysRequest ? List.of(node, leader) : List.of(leader, node))
+                                .equals(
+                                    delaysRequest ? List.of(node, leader) : List.of(leader, node))
                             && (message instanceof LeaseRequest || message instanceof LeaseReply)
                             && messageCount.getAndIncrement() == 0
                         ? Nanos.ofMillis(1400)

@@ -204,8 +204,9 @@ public final class LaneNetwork implements Network {
 
   /**
    * Sends to {@code peer} over an accepted connection, unless this lane has opened one. An earlier
-   * accepted one can be half-open, since the peer has replaced it. The control lane sends only on connections that it has opened, so that the failure detector finds a
-   * node whose port is blocked while its outgoing connections work.
+   * accepted one can be half-open, since the peer has replaced it. The control lane sends only on
+   * connections that it has opened, so that the failure detector finds a node whose port is blocked
+   * while its outgoing connections work.
    */
   void adoptConnection(Connection accepted, NodeIdentity peer) {
     Connection existing = connections.get(peer.address());

@@ -100,8 +100,7 @@ final class LeasedClusterView implements ClusterView {
       callback.onSuccess(state);
       return;
     }
-    long waitNanos =
-        hasRecentLease() ? Math.max(MIN_LAPSE_WAIT_NANOS, timeoutNanos) : timeoutNanos;
+    long waitNanos = hasRecentLease() ? Math.max(MIN_LAPSE_WAIT_NANOS, timeoutNanos) : timeoutNanos;
     awaitCoverage(
         arrivalNanos,
         waitNanos,

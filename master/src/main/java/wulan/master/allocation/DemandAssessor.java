@@ -1,11 +1,11 @@
 package wulan.master.allocation;
 
-import wulan.master.MasterContext;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import wulan.master.MasterContext;
 import wulan.master.shard.ShardDescriptions;
 import wulan.runtime.Nanos;
 import wulan.runtime.task.Scheduler;

@@ -12,7 +12,9 @@ import wulan.runtime.network.Request;
 @TypeId(520)
 @Since(5)
 public record RenewalQuery() implements Request<RenewalQuery.Response> {
-  /** {@code ageNanos} is the time since the start of the latest round that has renewed the lease. */
+  /**
+   * {@code ageNanos} is the time since the start of the latest round that has renewed the lease.
+   */
   @TypeId(521)
   @Since(5)
   public record Response(long ageNanos) implements Message {}

@@ -1,19 +1,19 @@
 package wulan.master.service;
 
-import wulan.state.node.NodeReport;
-import java.util.HashMap;
-import wulan.runtime.NodeIdentity;
-import wulan.runtime.Nanos;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
+import wulan.runtime.NodeIdentity;
 import wulan.state.ClusterState;
 import wulan.state.node.NodeInfo;
+import wulan.state.node.NodeReport;
 
 /**
  * Chooses the failed data nodes that are marked offline before the usual timeout, for one term. A
@@ -73,7 +73,11 @@ final class EarlyMarks {
     hostDelayTicks.values().removeIf(delayTick -> tick - delayTick > DELAY_MEMORY_TICKS);
     // Short pauses are expected of a slow node, and its copies could not rejoin after a mark.
     List<NodeInfo> failedNodes =
-        nodes.stream().filter(node -> node.dataNode() && !node.slow()).filter(overdue).filter(node -> !isBriefPause(node, nodes)).toList();
+        nodes.stream()
+            .filter(node -> node.dataNode() && !node.slow())
+            .filter(overdue)
+            .filter(node -> !isBriefPause(node, nodes))
+            .toList();
     Set<NodeId> failedIds = failedNodes.stream().map(NodeInfo::getId).collect(Collectors.toSet());
     markTicks.removeIf(markTick -> tick - markTick > WINDOW_TICKS);
     int maxMarkCount = Math.max(MIN_MARK_COUNT, nodes.size() * MAX_MARKED_PERCENT / 100);

@@ -1,12 +1,12 @@
 package wulan.master.service;
 
-import wulan.state.node.NodeInfo;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import wulan.runtime.NodeIdentity;
+import wulan.state.node.NodeInfo;
 
 /**
  * Interprets the silence that a node shares with its host or with its zone. A host often pauses as

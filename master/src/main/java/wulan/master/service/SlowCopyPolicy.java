@@ -28,7 +28,8 @@ final class SlowCopyPolicy {
   /**
    * Records a mark on {@code host}, and returns how long the node must stay late for a rebuild.
    *
-   * @param otherDelays the delays of the data nodes on other hosts that are not slow, in nanoseconds
+   * @param otherDelays the delays of the data nodes on other hosts that are not slow, in
+   *     nanoseconds
    */
   long recordMark(String host, long[] otherDelays, long nowNanos) {
     markNanosByHost.values().removeIf(markNanos -> nowNanos - markNanos > MARK_MEMORY_NANOS);

@@ -1,10 +1,10 @@
 package wulan.master.shard;
 
-import org.jspecify.annotations.Nullable;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import wulan.master.ChangeCursor;
 import wulan.master.MasterComponent;
 import wulan.runtime.NodeId;

@@ -1,15 +1,15 @@
 package wulan.replication.shard;
 
-import wulan.state.shard.ShardRouting;
-import wulan.state.node.NodeInfo;
-import wulan.state.StateChange;
-import wulan.state.ClusterState;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
+import wulan.state.ClusterState;
+import wulan.state.StateChange;
+import wulan.state.node.NodeInfo;
+import wulan.state.shard.ShardRouting;
 
 /**
  * The shards whose open copies one state version can affect. In a large cluster, most versions
