@@ -96,6 +96,11 @@ final class SimulatedLoop implements Scheduler {
     return startedTaskCount;
   }
 
+  @Override
+  public long getCpuNanos() {
+    return process.getLoopCpuNanos();
+  }
+
   /** Drops the timers and held tasks of a stopped process. */
   void discardTasks() {
     List.copyOf(pendingTimers).forEach(Timer::cancelTask);

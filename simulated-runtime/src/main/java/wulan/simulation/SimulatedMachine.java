@@ -31,6 +31,7 @@ public final class SimulatedMachine {
   private double clockRate = 1;
   private long wallOffsetMillis;
   private long extraTaskNanos;
+  private boolean loopsBusy;
   private CpuModel cpuModel = CpuModel.FREE;
   private long syncNanos;
   private long searchPoolDelayNanos;
@@ -183,6 +184,15 @@ public final class SimulatedMachine {
 
   void recordSearchPoolDelay(long delayNanos) {
     searchPoolDelayNanos += delayNanos;
+  }
+
+  /** Sets whether the loops report all of their time as CPU time, instead of none. */
+  public void setLoopsBusy(boolean newLoopsBusy) {
+    loopsBusy = newLoopsBusy;
+  }
+
+  boolean areLoopsBusy() {
+    return loopsBusy;
   }
 
   CpuModel getCpuModel() {

@@ -197,6 +197,10 @@ final class SimulatedProcess implements NodeRuntime {
     return machine.getCpuModel().isFree();
   }
 
+  long getLoopCpuNanos() {
+    return machine.areLoopsBusy() ? getNanos() : 0;
+  }
+
   long drawTaskNanos() {
     return machine.getCpuModel().drawTaskNanos(random, simulation.getNanos() - startNanos);
   }

@@ -1,6 +1,7 @@
 package wulan.transport;
 
 import io.netty.channel.EventLoop;
+import java.lang.management.ManagementFactory;
 import java.util.SplittableRandom;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
@@ -103,6 +104,11 @@ public final class LoopScheduler implements Scheduler {
   @Override
   public long getStartedTaskCount() {
     return startedTaskCount.getOpaque();
+  }
+
+  @Override
+  public long getCpuNanos() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
   }
 
   /** Closes the loop's channels and ends its thread. Does not wait. */

@@ -121,6 +121,16 @@ class SearchDelegationTest {
   }
 
   @Test
+  void loopWithACoreOfItsOwnIsNotStarved() {
+    client.machine.setLoopsBusy(true);
+    starveClient();
+    searchForSeconds(3);
+
+    assertThat(sentTypes).doesNotContain(CoordinateSearch.class, ReadLoopLag.class);
+    assertThat(client.coordinator.shouldShedClients()).isFalse();
+  }
+
+  @Test
   void pauseIsNoStarvation() {
     searchForSeconds(1);
     client.machine.setLoopStalled(Lane.Kind.SEARCH, true);

@@ -34,6 +34,11 @@ public interface Scheduler {
   /** Returns how many tasks and message handlers the loop has started. Callable from any thread. */
   long getStartedTaskCount();
 
+  /** Returns the CPU time of the loop's thread, or 0 if it is unknown. Loop thread only. */
+  default long getCpuNanos() {
+    return 0;
+  }
+
   /** Runs {@code task} repeatedly, {@code intervalNanos} after each run. Loop thread only. */
   default void scheduleRepeating(long intervalNanos, Runnable task) {
     scheduleTask(

@@ -28,6 +28,11 @@ public final class StarvationDetector {
   /** A window is late if the timers of the loop ran this late on average. */
   private static final long MIN_LATE_NANOS = Nanos.ofMillis(15);
 
+  /**
+   * A loop that gets this share of a core is late from its own clients, who can have no other node.
+   */
+  private static final double MAX_STARVED_CPU_SHARE = 0.8;
+
   /** Starvation takes this many late windows in a row. One pause makes at most one late. */
   private static final int MIN_LATE_WINDOW_COUNT = 3;
 
@@ -37,6 +42,7 @@ public final class StarvationDetector {
   /** The number of random nodes that are asked after each window. */
   private static final int PROBED_NODE_COUNT = 4;
 
+  private static final long MAX_REPORT_AGE_NANOS = Nanos.ofSeconds(2);
   private static final long PROBE_TIMEOUT_NANOS = Nanos.ofSeconds(1);
 
   /** A node that has shed its work runs on time, so the finding outlasts the late windows. */
@@ -54,6 +60,7 @@ public final class StarvationDetector {
   private final NodeAddress localAddress;
 
   private long windowStartNanos;
+  private long windowStartCpuNanos;
   private long windowLagNanos;
   private int windowSampleCount;
   private long meanLagNanos;
@@ -118,11 +125,14 @@ public final class StarvationDetector {
     healthyNodes.remove(node);
   }
 
+  /** A node without a recent window is not known to be healthy until it is asked again. */
   private long getReportedLagNanos() {
     if (isStarved()) {
       return lateLagNanos;
     }
-    return scheduler.getNanos() - windowStartNanos > PROBE_TIMEOUT_NANOS ? 0 : meanLagNanos;
+    return scheduler.getNanos() - windowStartNanos > MAX_REPORT_AGE_NANOS
+        ? Long.MAX_VALUE
+        : meanLagNanos;
   }
 
   private void recordLag(long lagNanos) {
@@ -139,10 +149,16 @@ public final class StarvationDetector {
 
   private void finishWindow(long nowNanos) {
     meanLagNanos = windowLagNanos / windowSampleCount;
+    long cpuNanos = scheduler.getCpuNanos();
+    boolean isLate =
+        meanLagNanos >= MIN_LATE_NANOS
+            && cpuNanos - windowStartCpuNanos
+                < MAX_STARVED_CPU_SHARE * (nowNanos - windowStartNanos);
+    windowStartCpuNanos = cpuNanos;
     windowStartNanos = nowNanos;
     windowLagNanos = 0;
     windowSampleCount = 0;
-    lateWindowCount = meanLagNanos >= MIN_LATE_NANOS ? lateWindowCount + 1 : 0;
+    lateWindowCount = isLate ? lateWindowCount + 1 : 0;
     if (lateWindowCount >= (isStarved() ? 1 : MIN_LATE_WINDOW_COUNT)) {
       lateLagNanos = meanLagNanos;
       lateNanos = nowNanos;
