@@ -5,7 +5,7 @@ import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.synonym.SynonymGraphFilter;
 import org.apache.lucene.analysis.synonym.SynonymMap;
 
-/** Creates a {@code synonym_graph} filter if {@code emitsGraph}, and else a {@code synonym}. */
+/** Creates the filter of the type synonym_graph if {@code emitsGraph}, and else that of synonym. */
 record SynonymFilterFactory(SynonymMap synonyms, boolean ignoreCase, boolean emitsGraph)
     implements UnaryOperator<TokenStream> {
   @Override
