@@ -8,10 +8,12 @@ import wulan.engine.store.file.Section;
 
 /**
  * Finds the lowest document with a value in a column's order: first among the starts of the runs,
- * and then among the documents of one run. A step compares a few evenly spaced probes.
+ * and then among the documents of one run. Sequence numbers are nearly evenly spread, so the first steps of each search compare two neighbors at an interpolated index. If that fails, a step compares a few evenly spaced probes.
  */
 final class OrderedDocLookup implements DocLookup {
   private static final int MAX_PROBE_COUNT = 3;
+  private static final int MAX_ESTIMATE_COUNT = 4;
+  private static final int NO_ESTIMATE = -1;
 
   private final StoredValueOrder order;
   private final Section section;
@@ -27,6 +29,14 @@ final class OrderedDocLookup implements DocLookup {
 
   private int high;
 
+  /** The index to probe with its predecessor, which is above low and below high. */
+  private int estimate;
+
+  private int estimateCount;
+
+  /** About how much the elements at two consecutive indices differ. */
+  private double slope;
+
   /**
    * {@code values} are the column's elements by document, and their bounds include {@code value}.
    */
@@ -36,34 +46,42 @@ final class OrderedDocLookup implements DocLookup {
     section = order.section();
     element = value - order.minValue();
     high = order.getRunCount();
+    slope = (order.maxValue() - order.minValue() + 1.0) * ValueOrder.RUN_LENGTH / order.docs().length();
+    estimateFrom(0, 0);
   }
 
   @Override
   public boolean takeStep(@Nullable Prefetcher prefetcher) {
-    if (hasProbes) {
-      compareProbes();
-    }
+    if (hasProbes && estimate != NO_ESTIMATE) { compareEstimate(); } else if (hasProbes) { compareProbes(); }
     hasProbes = low < high;
     if (!hasProbes && isInRun) {
       return false;
     } else if (!hasProbes) {
       // The first occurrence is in the last run that starts below the value, or starts the next.
       isInRun = true;
-      low = Math.max(0, low - 1) * ValueOrder.RUN_LENGTH;
+      int run = Math.max(0, low - 1);
+      low = run * ValueOrder.RUN_LENGTH;
       high = Math.min(order.docs().length() - 1, low + ValueOrder.RUN_LENGTH);
+      slope /= ValueOrder.RUN_LENGTH;
+      estimateCount = 0;
+      estimateFrom(low, order.runStarts().readElement(section, run));
       if (prefetcher != null) {
         order.docs().prefetchElements(section, low, high + 1, prefetcher);
       }
       return true;
     }
-    for (int probe = 1; prefetcher != null && probe <= countProbes(); probe++) {
-      int index = findElementIndex(low + probe * computeStep() - 1);
-      getElements().prefetchElements(section, index, index + 1, prefetcher);
+    if (prefetcher != null && estimate != NO_ESTIMATE) {
+      prefetchElement(estimate - 1, prefetcher);
+      prefetchElement(estimate, prefetcher);
+    } else if (prefetcher != null) {
+      for (int probe = 1; probe <= countProbes(); probe++) {
+        prefetchElement(low + probe * computeStep() - 1, prefetcher);
+      }
     }
     return true;
   }
 
-  @Override
+@Override
   public int findDoc() {
     boolean hasStep = true;
     while (hasStep) {
@@ -73,12 +91,39 @@ final class OrderedDocLookup implements DocLookup {
     return values.readElement(section, doc) == element ? doc : -1;
   }
 
+  private void compareEstimate() {
+    int index = estimate;
+    long previous = readElement(index - 1);
+    long current = readElement(index);
+    if (!isInRun) {
+      slope = (double) (current - previous);
+    }
+    if (Long.compareUnsigned(previous, element) >= 0) {
+      high = index - 1;
+      estimateFrom(index - 1, previous);
+    } else if (Long.compareUnsigned(current, element) < 0) {
+      low = index + 1;
+      estimateFrom(index, current);
+    } else {
+      low = index;
+      high = index;
+    }
+  }
+
+  /** Sets {@link #estimate}, given that {@code index} has {@code knownElement}. */
+  private void estimateFrom(int index, long knownElement) {
+    double target = index + Math.ceil((element - knownElement) / slope);
+    boolean isUseful =
+        estimateCount++ < MAX_ESTIMATE_COUNT && high - low > 1 && target >= low && target <= high;
+    estimate = isUseful ? Math.clamp((long) target, low + 1, high - 1) : NO_ESTIMATE;
+  }
+
   private void compareProbes() {
     int step = computeStep();
     int probeCount = countProbes();
     int lowerCount = 0;
     for (int probe = 1; probe <= probeCount; probe++) {
-      long probed = getElements().readElement(section, findElementIndex(low + probe * step - 1));
+      long probed = readElement(low + probe * step - 1);
       lowerCount += Long.compareUnsigned(probed, element) >>> 31;
     }
     high = lowerCount == probeCount ? high : low + (lowerCount + 1) * step - 1;
@@ -91,6 +136,15 @@ final class OrderedDocLookup implements DocLookup {
 
   private int countProbes() {
     return Math.min(MAX_PROBE_COUNT, high - low);
+  }
+
+  private long readElement(int index) {
+    return getElements().readElement(section, findElementIndex(index));
+  }
+
+  private void prefetchElement(int index, Prefetcher prefetcher) {
+    int elementIndex = findElementIndex(index);
+    getElements().prefetchElements(section, elementIndex, elementIndex + 1, prefetcher);
   }
 
   private PackedArray getElements() {

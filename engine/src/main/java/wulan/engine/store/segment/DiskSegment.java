@@ -423,7 +423,7 @@ public final class DiskSegment extends Segment {
         rootDocs,
         sizeBytes,
         layout.headBytes(),
-        index == null ? null : () -> requireNonNull(index));
+        index == null ? null : new StoredIndexSource(index));
   }
 
   @Override
