@@ -126,9 +126,9 @@ public final class Rankings {
         && PageComposer.isBeforePosition(hits.get(start), cursor.organic(), comparator, true)) {
       start++;
     }
-    long shownCount = cursor.organic().tiedHits().size() + cursor.promoted().tiedHits().size();
+    int shownCount = cursor.organic().tiedHits().size() + cursor.promoted().tiedHits().size();
     return hits.subList(
-        start, (int) Math.min(hits.size(), start + shownCount + body.hits().getLimit()));
+        start, (int) Math.min(hits.size(), (long) start + shownCount + body.hits().getLimit()));
   }
 
   /** Combines the results of {@link #listSearches}. {@code documentHashes} can lack hits. */
