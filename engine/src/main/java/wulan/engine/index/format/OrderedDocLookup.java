@@ -8,7 +8,9 @@ import wulan.engine.store.file.Section;
 
 /**
  * Finds the lowest document with a value in a column's order: first among the starts of the runs,
- * and then among the documents of one run. Sequence numbers are nearly evenly spread, so the first steps of each search compare two neighbors at an interpolated index. If that fails, a step compares a few evenly spaced probes.
+ * and then among the documents of one run. Sequence numbers are nearly evenly spread, so the first
+ * steps of each search compare two neighbors at an interpolated index. If that fails, a step
+ * compares a few evenly spaced probes.
  */
 final class OrderedDocLookup implements DocLookup {
   private static final int MAX_PROBE_COUNT = 3;
@@ -46,13 +48,18 @@ final class OrderedDocLookup implements DocLookup {
     section = order.section();
     element = value - order.minValue();
     high = order.getRunCount();
-    slope = (order.maxValue() - order.minValue() + 1.0) * ValueOrder.RUN_LENGTH / order.docs().length();
+    slope =
+        (order.maxValue() - order.minValue() + 1.0) * ValueOrder.RUN_LENGTH / order.docs().length();
     estimateFrom(0, 0);
   }
 
   @Override
   public boolean takeStep(@Nullable Prefetcher prefetcher) {
-    if (hasProbes && estimate != NO_ESTIMATE) { compareEstimate(); } else if (hasProbes) { compareProbes(); }
+    if (hasProbes && estimate != NO_ESTIMATE) {
+      compareEstimate();
+    } else if (hasProbes) {
+      compareProbes();
+    }
     hasProbes = low < high;
     if (!hasProbes && isInRun) {
       return false;
@@ -81,7 +88,7 @@ final class OrderedDocLookup implements DocLookup {
     return true;
   }
 
-@Override
+  @Override
   public int findDoc() {
     boolean hasStep = true;
     while (hasStep) {

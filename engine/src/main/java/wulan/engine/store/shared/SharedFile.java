@@ -193,7 +193,8 @@ final class SharedFile extends SharedSegment {
         abortCheck,
         () -> {
           statistics.trackTerms(content, termCountMemory);
-          return trackingTerms = true;
+          trackingTerms = true;
+          return true;
         });
   }
 

@@ -1,6 +1,5 @@
 package wulan.engine.index.format;
 
-import wulan.engine.store.tail.TailIndex;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -16,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import wulan.engine.index.Column;
 import wulan.engine.index.DocLookup;
 import wulan.engine.index.Prefetcher;
+import wulan.engine.store.tail.TailIndex;
 
 class OrderedDocLookupTest {
   private static final int DOC_COUNT = 20_000;
@@ -38,7 +38,8 @@ class OrderedDocLookupTest {
     for (IntToLongFunction distribution : distributions) {
       Column column = writeColumn(distribution);
       Map<Long, Integer> docsByValue = new HashMap<>();
-      IntStream.range(0, DOC_COUNT).forEach(doc -> docsByValue.putIfAbsent(column.readValue(doc), doc));
+      IntStream.range(0, DOC_COUNT)
+          .forEach(doc -> docsByValue.putIfAbsent(column.readValue(doc), doc));
 
       for (long value : docsByValue.keySet()) {
         for (long neighbor : new long[] {value - 1, value, value + 1}) {
