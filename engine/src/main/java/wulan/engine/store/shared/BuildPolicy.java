@@ -17,10 +17,11 @@ final class BuildPolicy {
   private static final long MIN_DROP_UNITS = 20_000;
 
   /**
-   * Writes count at this fraction toward the first build. The node may be refusing most searches
-   * for lack of the index, and the remaining ones cost several times their usual time.
+   * Writes and documents count at this fraction against the first build. The node may be refusing
+   * most searches for lack of the index, and the remaining ones cost several times their usual
+   * time.
    */
-  private static final int FIRST_BUILD_WRITE_DIVISOR = 8;
+  private static final int FIRST_BUILD_COST_DIVISOR = 8;
 
   private final SharedLimits limits;
   private final LongAdder searchCount = new LongAdder();
@@ -35,7 +36,7 @@ final class BuildPolicy {
   /** The loss since it was last 0. */
   private long debt;
 
-  private int writeDivisor = FIRST_BUILD_WRITE_DIVISOR;
+  private int costDivisor = FIRST_BUILD_COST_DIVISOR;
 
   BuildPolicy(SharedLimits limits) {
     this.limits = limits;
@@ -56,7 +57,7 @@ final class BuildPolicy {
     long writeUnits = writtenBytes.sumThenReset() / limits.writeBytesPerSearch();
     long newSearchCount = searchCount.sumThenReset();
     credit =
-        Math.max(0, CREDIT_RETENTION * credit + searchUnits - (double) writeUnits / writeDivisor);
+        Math.max(0, CREDIT_RETENTION * credit + searchUnits - (double) writeUnits / costDivisor);
     creditedSearchCount = credit == 0 ? 0 : CREDIT_RETENTION * creditedSearchCount + newSearchCount;
     debt = Math.max(0, debt + writeUnits - searchUnits);
   }
@@ -70,12 +71,12 @@ final class BuildPolicy {
 
   /** Records that an index that searches have used was dropped. */
   void recordDrop() {
-    writeDivisor = 1;
+    costDivisor = 1;
   }
 
   boolean shouldBuild(long docCount) {
     return creditedSearchCount >= limits.minSearchCount()
-        && credit * DOCS_PER_BUILD_UNIT >= docCount;
+        && credit * DOCS_PER_BUILD_UNIT * costDivisor >= docCount;
   }
 
   /** Returns whether the writes have cost more than a new build would. */

@@ -23,7 +23,7 @@ class BuildPolicyTest {
 
   @Test
   void onlyTheFirstBuildStartsWhileWritesOutweighTheServedSearches() {
-    runPeriods(2, 3000);
+    runPeriods(1, 3000);
     assertThat(policy.shouldBuild(DOC_COUNT)).isTrue();
     runPeriods(300, 3000);
     assertThat(policy.shouldDrop(DOC_COUNT)).isTrue();
