@@ -59,6 +59,9 @@ record OperationApplier(
 
   /** Returns {@code operations} without those that the next one of their ID does not depend on. */
   static List<Operation> coalesceOperations(List<Operation> operations) {
+    if (operations.size() == 1) {
+      return operations;
+    }
     Map<String, Operation> successors = HashMap.newHashMap(operations.size());
     List<Operation> required = new ArrayList<>(operations.size());
     for (Operation operation : operations.reversed()) {

@@ -79,6 +79,7 @@ public final class TailSegment extends Segment {
   private boolean hasIgnoredValues;
   private int recordCount;
   private int tombstoneCount;
+  private long lastSeqNo = -1;
   private long recordBytes;
   private long headBytes;
 
@@ -138,7 +139,7 @@ public final class TailSegment extends Segment {
 
   /** Returns the sequence number of the last record, or -1. */
   public long getLastSeqNo() {
-    return recordCount == 0 ? -1 : records[recordCount - 1].getHeader().seqNo();
+    return lastSeqNo;
   }
 
   private void addRecord(StoredRecord record, int rootDoc) {
@@ -149,6 +150,7 @@ public final class TailSegment extends Segment {
       previousRecords = Arrays.copyOf(previousRecords, records.length);
     }
     records[recordCount] = record;
+    lastSeqNo = record.getHeader().seqNo();
     docsByRecord[recordCount] = rootDoc;
     previousRecords[recordCount] = findRecord(id);
     recordsById.put(id, recordCount++);

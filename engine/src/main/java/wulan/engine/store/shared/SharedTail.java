@@ -3,9 +3,7 @@ package wulan.engine.store.shared;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
 import org.apache.lucene.util.FixedBitSet;
@@ -17,11 +15,8 @@ import wulan.engine.store.tail.TailIndex;
 
 /** The segment on the heap that receives the writes of all members. */
 final class SharedTail extends SharedSegment {
-  /** A boxed entry of {@link #blockStartsByKey}. */
-  private static final int KEY_BYTES = 80;
-
   private final TailIndex index = new TailIndex();
-  private final Map<Long, Integer> blockStartsByKey = new HashMap<>();
+  private final TailKeys keys = new TailKeys();
   private final BitSet nestedDocs = new BitSet();
   private final AtomicInteger referenceCount = new AtomicInteger(1);
   private final LongConsumer heapListener;
@@ -41,7 +36,7 @@ final class SharedTail extends SharedSegment {
   /** Indexes {@code block}, which ends with its top level. The tail is unusable if this throws. */
   void addBlock(int slot, long key, List<AnalyzedDocument> block) {
     int start = index.getDocCount();
-    blockStartsByKey.put(key, start);
+    keys.addBlock(slot, key, start);
     nestedDocs.set(start, start + block.size() - 1);
     if (!slotSet.get(slot)) {
       slotSet = (BitSet) slotSet.clone();
@@ -67,7 +62,7 @@ final class SharedTail extends SharedSegment {
 
   /** Reports the growth since the previous call, and returns the heap that the tail takes. */
   long countBytes() {
-    long byteCount = index.getMemoryBytes() + (long) KEY_BYTES * blockStartsByKey.size();
+    long byteCount = index.getMemoryBytes() + (long) TailKeys.BYTES_PER_KEY * getDocCount();
     heapListener.accept(byteCount - countedBytes);
     countedBytes = byteCount;
     return byteCount;
@@ -94,7 +89,7 @@ final class SharedTail extends SharedSegment {
 
   @Override
   int findBlockStart(int slot, long key) {
-    return blockStartsByKey.getOrDefault(key, -1);
+    return keys.findBlockStart(slot, key);
   }
 
   @Override
