@@ -103,12 +103,12 @@ public final class AnalyzedDocument {
     return new Reader(data, startOffset, endOffset);
   }
 
-  /** Returns one value of {@link ValueKind#NUMBER}. */
-  static byte[] encodeNumber(long number) {
+  /** Returns a reader of one value of numeric doc values. */
+  static Reader encodeNumber(long number) {
     byte[] value = new byte[1 + Long.BYTES];
     value[0] = ValueKind.NUMBER_CODE;
     BitUtil.VH_LE_LONG.set(value, 1, number);
-    return value;
+    return new Reader(value, 0, value.length);
   }
 
   /** Reads the values of a document, or the entries of a {@link FieldLog}. Used by one thread. */
@@ -185,22 +185,29 @@ public final class AnalyzedDocument {
       return (long) BitUtil.VH_LE_LONG.get(bytes, offset - Long.BYTES);
     }
 
-    /** Returns the number of the value's tokens. */
-    int skipValue(ValueKind kind) {
+    /** Returns the number of the value's tokens, and adds its terms to {@code terms}. */
+    int skipValue(ValueKind kind, @Nullable TermCountSketch terms) {
       int tokenCount = 0;
       if (kind.hasPostings() && !kind.isKeyword()) {
         while (readIncrement() != END_OF_TOKENS) {
-          readTerm();
+          skipTerm(terms);
           tokenCount++;
         }
         readGap();
       }
       if (kind.isKeyword() || kind.hasTermValues()) {
-        readTerm();
+        skipTerm(terms);
       } else if (kind.hasValues()) {
         readNumber();
       }
       return tokenCount;
+    }
+
+    private void skipTerm(@Nullable TermCountSketch terms) {
+      readTerm();
+      if (terms != null) {
+        terms.addTerm(term);
+      }
     }
 
     private int readCount() {

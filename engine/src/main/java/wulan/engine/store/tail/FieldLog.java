@@ -15,7 +15,10 @@ import wulan.engine.index.FieldInfoFactory;
  */
 final class FieldLog {
   /** What the inversion of a token or a value typically adds to its encoded bytes. */
-  private static final int INVERTED_ITEM_BYTES = 20;
+  private static final int INVERTED_ITEM_BYTES = 16;
+
+  /** What the first occurrence of a term adds to that: its entries in the dictionary. */
+  private static final int TERM_BYTES = 48;
 
   /** A field that searches read often reuses an array of up to this size. */
   private static final int RETAINED_BYTES = 8 << 10;
@@ -30,6 +33,7 @@ final class FieldLog {
   @Nullable FieldLog successor;
 
   private final int number;
+  private final TermCountSketch terms = new TermCountSketch();
   private byte[] bytes = EMPTY;
   private int startOffset;
   private int endOffset;
@@ -85,20 +89,23 @@ final class FieldLog {
   }
 
   /**
-   * Appends the value in {@code source[from, to)}, which has {@code tokenCount} tokens and no
-   * reference to a term. Returns the heap that the value is estimated to take once it is inverted.
+   * Appends the value at which {@code reader} is, after its {@code kind}. No term of it refers to
+   * another one. Returns the heap that the value is estimated to take once it is inverted.
    */
-  long appendValue(int doc, byte[] source, int from, int to, int tokenCount) {
-    int length = to - from;
+  long appendValue(int doc, ValueKind kind, AnalyzedDocument.Reader reader) {
+    int from = reader.getOffset() - 1;
+    long previousTermCount = terms.getTermCount();
+    int tokenCount = reader.skipValue(kind, terms);
+    int length = reader.getOffset() - from;
     int newEndOffset = Math.addExact(endOffset, Integer.BYTES + length);
     // An unconditional assignment would run the garbage collector's write barrier.
     if (newEndOffset > bytes.length) {
       bytes = TailArrays.growArray(bytes, newEndOffset);
     }
     BitUtil.VH_LE_INT.set(bytes, endOffset, doc);
-    System.arraycopy(source, from, bytes, endOffset + Integer.BYTES, length);
+    System.arraycopy(reader.getBytes(), from, bytes, endOffset + Integer.BYTES, length);
     endOffset = newEndOffset;
-    long valueBytes = length + INVERTED_ITEM_BYTES * (tokenCount + 1L);
+    long valueBytes = length + INVERTED_ITEM_BYTES * (tokenCount + 1L) + TERM_BYTES * (terms.getTermCount() - previousTermCount);
     estimatedBytes += valueBytes;
     return valueBytes;
   }

@@ -120,10 +120,9 @@ public final class TailIndex {
   /** Adds a value to the numeric doc values of the current document. */
   public synchronized void addNumber(String field, long value) {
     logPendingDocuments();
-    byte[] encoded = AnalyzedDocument.encodeNumber(value);
-    valueBytes +=
-        prepareLog(null, field, docCount, ValueKind.NUMBER)
-            .appendValue(docCount, encoded, 0, encoded.length, 0);
+    AnalyzedDocument.Reader reader = AnalyzedDocument.encodeNumber(value);
+    ValueKind kind = reader.readKind();
+    valueBytes += prepareLog(null, field, docCount, kind).appendValue(docCount, kind, reader);
   }
 
   /** Ends the current document, which gets the next doc ID. */
@@ -295,13 +294,12 @@ public final class TailIndex {
     FieldLog log = logs.isEmpty() ? null : logs.getLast();
     for (int index = 0; index < document.getValueCount(); index++) {
       String name = document.getFieldName(index);
-      int startOffset = reader.getOffset();
       ValueKind kind = reader.readKind();
-      int tokenCount = reader.skipValue(kind);
-      if (!isOmittedField.test(name)) {
+      if (isOmittedField.test(name)) {
+        reader.skipValue(kind, null);
+      } else {
         log = prepareLog(log, name, doc, kind);
-        valueBytes +=
-            log.appendValue(doc, reader.getBytes(), startOffset, reader.getOffset(), tokenCount);
+        valueBytes += log.appendValue(doc, kind, reader);
       }
     }
   }
@@ -338,7 +336,7 @@ public final class TailIndex {
       String name = document.getFieldName(index);
       ValueKind kind = reader.readKind();
       if (isOmittedField.test(name)) {
-        reader.skipValue(kind);
+        reader.skipValue(kind, null);
         continue;
       }
       FieldLog log;

@@ -34,9 +34,7 @@ record ValueKind(
   private static final int KEYWORD_FLAG = 32;
   private static final ValueKind[] KINDS_BY_CODE = new ValueKind[2 * KEYWORD_FLAG];
 
-  /** One number in {@link DocValuesType#NUMERIC} doc values. */
-  static final ValueKind NUMBER;
-
+  /** The code of one number in {@link DocValuesType#NUMERIC} doc values. */
   static final int NUMBER_CODE = 1 << VALUES_TYPE_SHIFT;
 
   static {
@@ -48,7 +46,6 @@ record ValueKind(
               VALUES_TYPES[(code >> VALUES_TYPE_SHIFT) & INDEX_MASK],
               (code & KEYWORD_FLAG) != 0);
     }
-    NUMBER = KINDS_BY_CODE[NUMBER_CODE];
   }
 
   /** Returns the code of {@code field}'s kind, which is below 128. Offsets are not indexed. */

@@ -14,6 +14,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.core.WhitespaceAnalyzer;
 import org.apache.lucene.document.Field;
@@ -104,12 +105,22 @@ class LazyInversionTest {
         .isEqualTo(pendingBytes + growthBytes.get());
   }
 
-  @Test
-  void estimatesTheHeapOfValuesBeforeTheirInversion() throws IOException {
-    addDocuments(5_000);
+  /** The estimate depends on a hash seed, so the bounds are over five standard errors away. */
+  @ParameterizedTest
+  @ValueSource(ints = {10, 5_000, Integer.MAX_VALUE})
+  void estimatesTheHeapOfValuesBeforeTheirInversion(int vocabularySize) throws IOException {
+    Random random = new Random(1);
+    for (int doc = 0; doc < 2_000; doc++) {
+      String text =
+          random
+              .ints(50, 0, vocabularySize)
+              .mapToObj(word -> Integer.toString(word, Character.MAX_RADIX))
+              .collect(Collectors.joining(" "));
+      index.addDocument(List.of(new TextField("title", text, Field.Store.NO)), analyzer);
+    }
     long estimatedBytes = index.getMemoryBytes();
 
-    checkView(new CountedView(index.createView(), 5_000));
+    index.createView().findTerms("title");
 
     assertThat(index.getMemoryBytes()).isBetween(estimatedBytes / 2, estimatedBytes * 2);
   }
