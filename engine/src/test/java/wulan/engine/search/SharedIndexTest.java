@@ -343,9 +343,10 @@ class SharedIndexTest {
   void repeatsTheDeletionsDuringAMergeBesideASegmentWithoutALiveDocument() throws IOException {
     openGroup(Long.MAX_VALUE);
     searchUntilServed(SHARD_COUNT);
-    flushDocuments("kept", 3 * TAIL_DOC_COUNT + 10);
+    // The last flush takes this file along, and the one before it does not.
+    flushDocuments("kept", 2 * TAIL_DOC_COUNT);
     flushDocuments("replaced", TAIL_DOC_COUNT);
-    long fileBytes = provider.getSharedIndexes().computeStats().fileBytes();
+    assertThat(provider.getSharedIndexes().computeStats().segmentCount()).isEqualTo(3);
 
     createPermits.acquireUninterruptibly();
     writeDocuments("replaced", TAIL_DOC_COUNT + 10);
@@ -353,11 +354,11 @@ class SharedIndexTest {
     writeDocument(0, "kept3", null);
     writeDocument(0, "replaced5", null);
     createPermits.release();
-    searchUntil(() -> provider.getSharedIndexes().computeStats().fileBytes() != fileBytes);
+    searchUntil(() -> provider.getSharedIndexes().computeStats().segmentCount() == 2);
 
     assertThat(provider.getSharedIndexes().computeStats().lastFailure()).isNull();
     assertThat(searchShared("{\"size\":500,\"query\":{\"match\":{\"title\":\"sofa\"}}}"))
-        .hasSize(4 * TAIL_DOC_COUNT + 18);
+        .hasSize(3 * TAIL_DOC_COUNT + 8);
   }
 
   /** Writes the IDs from {@code idPrefix + 0} on to shard 0, and publishes them in one refresh. */

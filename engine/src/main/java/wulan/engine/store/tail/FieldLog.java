@@ -105,7 +105,10 @@ final class FieldLog {
     BitUtil.VH_LE_INT.set(bytes, endOffset, doc);
     System.arraycopy(reader.getBytes(), from, bytes, endOffset + Integer.BYTES, length);
     endOffset = newEndOffset;
-    long valueBytes = length + INVERTED_ITEM_BYTES * (tokenCount + 1L) + TERM_BYTES * (terms.getTermCount() - previousTermCount);
+    long valueBytes =
+        length
+            + INVERTED_ITEM_BYTES * (tokenCount + 1L)
+            + TERM_BYTES * (terms.getTermCount() - previousTermCount);
     estimatedBytes += valueBytes;
     return valueBytes;
   }
