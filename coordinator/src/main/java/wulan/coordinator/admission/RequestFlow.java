@@ -117,6 +117,9 @@ final class RequestFlow {
 
   private @Nullable Slowdown slowdown;
 
+  /** Whether the current limit has seen an overload, whose renewal then needs no slowdown first. */
+  private boolean hasBeenOverloaded;
+
   RequestFlow(Key key, SurgeDetector surgeDetector, long nowNanos) {
     this.surgeDetector = surgeDetector;
     this.key = key;
@@ -129,7 +132,7 @@ final class RequestFlow {
 
   /** Tells a pool that a request of {@code flow} arrives. */
   void recordArrival(RequestFlow flow, long nowNanos) {
-    if (flow.slowdown != null && slowdown == null && !isOverloaded()) {
+    if (flow.slowdown != null && slowdown == null && !hasBeenOverloaded) {
       // Its own limit would hold this node back against those whose pools have none.
       slowdown = new Slowdown(nowNanos);
       limitReachedNanos = nowNanos;
@@ -155,10 +158,13 @@ final class RequestFlow {
 
   /**
    * Returns the waiter that starts next. While the backlog grows, that is the newest one: the
-   * oldest are late already, and are refused if the growth turns out to be overload.
+   * oldest are late already, and are refused if the growth turns out to be overload. A slowdown
+   * keeps the order, because it judges the waits.
    */
   Waiter selectWaiter(long nowNanos, long maxWaitNanos) {
-    return detector.isGrowing() && nowNanos - waiters.getFirst().arrivalNanos > maxWaitNanos
+    return slowdown == null
+            && detector.isGrowing()
+            && nowNanos - waiters.getFirst().arrivalNanos > maxWaitNanos
         ? waiters.getLast()
         : waiters.getFirst();
   }
@@ -290,6 +296,7 @@ final class RequestFlow {
     if (key.kind.getMaxWaitNanos(state) < 0
         || (waiters.isEmpty() && nowNanos - limitReachedNanos > LIMIT_EXPIRY_NANOS)) {
       limit.removeLimit();
+      hasBeenOverloaded = false;
       detector.endOverload();
       if (slowdown != null
           && (key.kind.getMaxWaitNanos(state) < 0
@@ -332,34 +339,40 @@ final class RequestFlow {
     limit.finishRound(nowNanos, countedPermits.size(), getTargetDelayNanos(state), headroom);
     if (toleratesGrowth) {
       detector.forgetGrowth();
-    } else if (slowdown != null) {
-      if (limit.isLimited() && slowdown.isOverload(surgeDetector.isSurge(nowNanos))) {
-        slowdown = null;
-        detector.startOverload(nowNanos);
-      }
+    } else if (slowdown != null
+        && limit.isLimited()
+        && slowdown.isOverload(surgeDetector.isSurge(nowNanos))) {
+      detector.startOverload(nowNanos);
     } else if (!waiters.isEmpty()) {
       recordBacklog(nowNanos, state, nodeCount);
+    }
+    if (isOverloaded()) {
+      slowdown = null;
+      hasBeenOverloaded = true;
     }
   }
 
   private void recordBacklog(long nowNanos, ClusterState state, int nodeCount) {
-    boolean wasOverloaded = isOverloaded();
     int backlog = runningCount + waiters.size();
+    long maxWaitNanos =
+        Math.max(
+            key.kind.getMaxWaitNanos(state),
+            slowdown == null ? 0 : Slowdown.MAX_ADMISSION_WAIT_NANOS);
     detector.recordRound(
         nowNanos,
         backlog,
         limit.isLimited()
             && backlog > key.kind.getToleratedCount(nodeCount)
-            && nowNanos - waiters.getFirst().arrivalNanos > key.kind.getMaxWaitNanos(state));
-    if (isOverloaded() && !wasOverloaded && mayTolerateBacklog(nowNanos)) {
+            && nowNanos - waiters.getFirst().arrivalNanos > maxWaitNanos);
+    // Imports always keep their limit, which protects the other writes.
+    if (isOverloaded()
+        && slowdown == null
+        && !hasBeenOverloaded
+        && key.kind != RequestKind.IMPORT
+        && !surgeDetector.isSurge(nowNanos)) {
       detector.endOverload();
       slowdown = new Slowdown(nowNanos);
     }
-  }
-
-  /** Imports always keep their limit, which protects the other writes. */
-  private boolean mayTolerateBacklog(long nowNanos) {
-    return key.kind != RequestKind.IMPORT && !surgeDetector.isSurge(nowNanos);
   }
 
   /** While responses report delays, an old request is more likely queued than blocked. */

@@ -10,6 +10,12 @@ import wulan.runtime.Nanos;
  * all coordinators observe alike.
  */
 final class Slowdown {
+  /**
+   * A growing backlog is overload once a request has waited this long for admission. The responses
+   * of a severe slowdown are too late to show that in time.
+   */
+  static final long MAX_ADMISSION_WAIT_NANOS = Nanos.ofMillis(1500);
+
   /** The items that all nodes together run, which the queues of the data nodes can hold. */
   private static final int CLUSTER_ITEM_COUNT = 6400;
 

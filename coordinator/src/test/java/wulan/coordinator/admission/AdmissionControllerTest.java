@@ -227,6 +227,17 @@ class AdmissionControllerTest {
   }
 
   @Test
+  void refusesEarlyInASevereSlowdownAndToleratesItOnlyOnce() {
+    QueueModel model = new QueueModel(3, RequestKind.WRITE, 50, 1200);
+    model.sendOpenLoop("listings", 600, 0, 50);
+    model.slowDownThreads(8, 5, 50);
+    model.simulation.runFor(Nanos.ofSeconds(60));
+
+    assertThat(model.listLatencies("listings", 0, 50).getLast()).isLessThan(Nanos.ofSeconds(3));
+    assertThat(model.listLatencies("listings", 12, 50).getLast()).isLessThan(Nanos.ofMillis(600));
+  }
+
+  @Test
   void boundsTheDelayOfALastingSlowdown() {
     QueueModel model = new QueueModel(4, RequestKind.SEARCH, 8, 2000);
     model.sendOpenLoop("listings", 1700, 0, 24);

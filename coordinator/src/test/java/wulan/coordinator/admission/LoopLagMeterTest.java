@@ -42,6 +42,17 @@ class LoopLagMeterTest {
     assertThat(lags).hasSize(3).allMatch(lag -> lag > Nanos.ofMillis(150));
   }
 
+  @Test
+  void reportsFewLongTasksAsBacklog() {
+    machine.setLoopsBusy(true);
+    for (int count = 0; count < 2; count++) {
+      meter.sampleBacklogNanos();
+      stallLoop(3);
+    }
+
+    assertThat(meter.sampleBacklogNanos()).isGreaterThan(Nanos.ofMillis(150));
+  }
+
   private void stallLoop(int taskCount) {
     for (int count = 0; count < taskCount; count++) {
       scheduler.scheduleTask(1, () -> {});

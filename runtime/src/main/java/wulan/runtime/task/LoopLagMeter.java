@@ -14,8 +14,8 @@ public final class LoopLagMeter {
   /** An older measurement belongs to traffic that has ended. */
   private static final long MAX_AGE_NANOS = Nanos.ofSeconds(1);
 
-  /** An upper estimate of the CPU time of one task or message. */
-  private static final long MAX_TASK_NANOS = 250_000;
+  /** A task or a message counts as at least this much CPU time, for the work that it causes. */
+  private static final long MIN_TASK_NANOS = 250_000;
 
   private final Scheduler scheduler;
   private LongConsumer listener = _ -> {};
@@ -46,17 +46,23 @@ public final class LoopLagMeter {
         backlogNanos = 0;
       }
       long taskCount = scheduler.getStartedTaskCount();
-      scheduler.scheduleTask(PROBE_NANOS, () -> finishProbe(nowNanos + PROBE_NANOS, taskCount));
+      long cpuNanos = scheduler.getCpuNanos();
+      scheduler.scheduleTask(
+          PROBE_NANOS, () -> finishProbe(nowNanos + PROBE_NANOS, taskCount, cpuNanos));
     }
     return Math.min(backlogNanos, previousBacklogNanos);
   }
 
-  private void finishProbe(long dueNanos, long startTaskCount) {
+  private void finishProbe(long dueNanos, long startTaskCount, long startCpuNanos) {
     probeScheduled = false;
     measuredNanos = scheduler.getNanos();
     previousBacklogNanos = backlogNanos;
     long lagNanos = Math.max(0, measuredNanos - dueNanos);
-    double workNanos = (double) (scheduler.getStartedTaskCount() - startTaskCount) * MAX_TASK_NANOS;
+    double workNanos =
+        (double)
+            Math.max(
+                (scheduler.getStartedTaskCount() - startTaskCount) * MIN_TASK_NANOS,
+                scheduler.getCpuNanos() - startCpuNanos);
     backlogNanos = (long) (lagNanos * Math.min(1, workNanos / (PROBE_NANOS + lagNanos)));
     listener.accept(lagNanos);
   }
