@@ -75,12 +75,14 @@ public final class StoredIndex implements SegmentIndex {
     FieldTable previous = predecessor.getTable();
     for (FieldInfo info : table.infos) {
       int previousNumber = previous.numbers.findNumber(info.name);
-      if (table.values[info.number] instanceof StoredColumn column
-          && previous.values[previousNumber] instanceof StoredColumn previousColumn) {
+      StoredColumn column = table.values[info.number];
+      StoredColumn previousColumn = previous.values[previousNumber];
+      if (column != null && previousColumn != null) {
         column.inheritCaches(previousColumn);
       }
-      if (table.terms[info.number] instanceof StoredTerms terms
-          && previous.terms[previousNumber] instanceof StoredTerms previousTerms) {
+      StoredTerms terms = table.terms[info.number];
+      StoredTerms previousTerms = previous.terms[previousNumber];
+      if (terms != null && previousTerms != null) {
         terms.inheritCaches(previousTerms);
       }
     }

@@ -13,7 +13,7 @@ import wulan.runtime.budget.WorkClass;
 /**
  * Charges the CPU time and the bytes of one background task to the node's {@link BackgroundBudget},
  * and blocks the task while its class has a debt. So a task that holds a lock that a write, a flush
- * or a search needs must become urgent when one of those waits. Beside searches, the task also
+ * or a search needs must become urgent when one of those waits. Beside searches, a task that is not urgent also
  * leaves its processor every 2 ms, so that a thread in the run queue gets it. Used only by the
  * thread that has created it.
  */
@@ -55,7 +55,7 @@ public final class Pacer {
       return;
     }
     chargeBytes(0);
-    if (budget.isLimitingCpu()) {
+    if (budget.isLimitingCpu() && workClass.get() != WorkClass.URGENT) {
       // Thread.yield would pass the processor only to a thread of the same scheduling group.
       LockSupport.parkNanos(YIELD_NANOS);
     }

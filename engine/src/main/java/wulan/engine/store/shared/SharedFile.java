@@ -217,6 +217,11 @@ final class SharedFile extends SharedSegment {
         });
   }
 
+  boolean hasOrderCheck(Map<String, Float> shares) {
+    OrderCheck check = orderCheck;
+    return check != null && check.shares.equals(shares);
+  }
+
   StoredIndex getIndex() {
     return index;
   }

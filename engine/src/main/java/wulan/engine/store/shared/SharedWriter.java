@@ -100,8 +100,7 @@ record SharedWriter(
       for (SharedView view : snapshot == null ? List.<SharedView>of() : snapshot.getViews()) {
         if (view.getSegment() instanceof SharedFile file
             && statistics.isOrderOutdated(file.getIndex())
-            && !(file.orderCheck instanceof SharedFile.OrderCheck check
-                && check.shares().equals(statistics.getShares()))) {
+            && !file.hasOrderCheck(statistics.getShares())) {
           OrderGoal goal = orderSupplier.get();
           Pacer pacer = createPacer(WorkClass.ROUTINE_MERGE, () -> {});
           List<String> fields =
