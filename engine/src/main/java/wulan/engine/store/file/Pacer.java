@@ -13,9 +13,9 @@ import wulan.runtime.budget.WorkClass;
 /**
  * Charges the CPU time and the bytes of one background task to the node's {@link BackgroundBudget},
  * and blocks the task while its class has a debt. So a task that holds a lock that a write, a flush
- * or a search needs must become urgent when one of those waits. Beside searches, a task that is not urgent also
- * leaves its processor every 2 ms, so that a thread in the run queue gets it. Used only by the
- * thread that has created it.
+ * or a search needs must become urgent when one of those waits. Beside searches, a task that is not
+ * urgent also leaves its processor every 2 ms, so that a thread in the run queue gets it. Used only
+ * by the thread that has created it.
  */
 public final class Pacer {
   /** The CPU clock and the yield take system calls, so they are made only this often. */

@@ -16,6 +16,9 @@ record SharedMergePlanner(SharedLimits limits) {
   /** A segment is merged with all smaller ones unless it is this many times their size. */
   private static final double SIZE_RATIO = 1.5;
 
+  /** The same for a flush, whose files are too small for a good order. */
+  private static final double FLUSH_SIZE_RATIO = 3;
+
   private static final double MAX_DELETED_FRACTION = 0.25;
 
   /** A flush takes small files along up to this many times the size of a tail. */
@@ -36,7 +39,11 @@ record SharedMergePlanner(SharedLimits limits) {
     List<SharedView> tails = views.stream().filter(view -> !isFile(view)).toList();
     return tails.isEmpty()
         ? tails
-        : extendInputs(tails, sortFiles(views), (long) FLUSH_TAIL_COUNT * limits.tailDocCount());
+        : extendInputs(
+            tails,
+            sortFiles(views),
+            FLUSH_SIZE_RATIO,
+            (long) FLUSH_TAIL_COUNT * limits.tailDocCount());
   }
 
   /** Returns the size of a merge or an import that must not wait for a large one. */
@@ -70,7 +77,8 @@ record SharedMergePlanner(SharedLimits limits) {
     for (int first = 0; first < files.size(); first++) {
       SharedView smallest = files.get(first);
       List<SharedView> inputs =
-          extendInputs(List.of(smallest), files.subList(first + 1, files.size()), maxDocCount);
+          extendInputs(
+              List.of(smallest), files.subList(first + 1, files.size()), SIZE_RATIO, maxDocCount);
       // Small files are the task of flushes, unless a larger one is due or imports have left many.
       boolean isDue =
           inputs.size() > 1
@@ -86,7 +94,8 @@ record SharedMergePlanner(SharedLimits limits) {
 
   /** Returns {@code first} and the longest prefix of the ascending {@code files} that is due. */
   private List<SharedView> extendInputs(
-      List<SharedView> first, List<SharedView> files, long maxDocCount) throws IOException {
+      List<SharedView> first, List<SharedView> files, double sizeRatio, long maxDocCount)
+      throws IOException {
     List<SharedView> inputs = new ArrayList<>(first);
     int dueCount = inputs.size();
     long docCount = countLiveDocs(first);
@@ -105,7 +114,7 @@ record SharedMergePlanner(SharedLimits limits) {
         break;
       }
       inputs.add(view);
-      if (view.getLiveDocCount() <= SIZE_RATIO * docCount || hasTooManyDeletions(view)) {
+      if (view.getLiveDocCount() <= sizeRatio * docCount || hasTooManyDeletions(view)) {
         dueCount = inputs.size();
       }
       docCount += view.getLiveDocCount();
