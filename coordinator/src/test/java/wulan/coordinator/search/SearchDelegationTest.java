@@ -121,6 +121,16 @@ class SearchDelegationTest {
   }
 
   @Test
+  void blamesNoDelegateForItsOwnLag() {
+    client.machine.setCpuModel(CpuModel.createStarved(100_000, Nanos.ofMillis(1500)));
+    searchForSeconds(15);
+    sentTypes.clear();
+    searchForSeconds(30);
+
+    assertThat(sentTypes).containsOnly(CoordinateSearch.class, ReadLoopLag.class);
+  }
+
+  @Test
   void loopWithACoreOfItsOwnIsNotStarved() {
     client.machine.setLoopsBusy(true);
     starveClient();

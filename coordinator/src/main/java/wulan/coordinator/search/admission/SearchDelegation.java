@@ -36,11 +36,14 @@ public final class SearchDelegation {
 
   private static final long MAX_WAIT_NANOS = Nanos.ofSeconds(1);
 
+  /** Extends that wait, because a response can be unread in this node's own socket. */
+  private static final int OWN_LAG_MULTIPLE = 8;
+
   /** Decoding a larger page costs about as much as coordinating its search. */
   private static final int MAX_HIT_COUNT = 100;
 
   /** Further searches pass the admission of this node. */
-  private static final int MAX_RUNNING_COUNT = 500;
+  private static final int MAX_RUNNING_COUNT = 1000;
 
   private final SearchServices services;
   private final Lane lane;
@@ -130,16 +133,23 @@ public final class SearchDelegation {
           lane.rpc()
               .callNode(delegate, new CoordinateSearch(request), request.timeoutNanos(), tracked);
       task.addCall(call);
-      timer =
-          lane.scheduler()
-              .scheduleTask(
-                  MAX_WAIT_NANOS,
-                  () -> {
-                    call.abortCall();
-                    call.cancelTask();
-                    tracked.onFailure(
-                        SearchFailures.createNoCopy("the delegate has not answered").toException());
-                  });
+      timer = lane.scheduler().scheduleTask(MAX_WAIT_NANOS, () -> checkWait(call, tracked));
+    }
+
+    private void checkWait(Rpc.CallHandle call, Callback<SearchResponse> tracked) {
+      long maxWaitNanos =
+          Math.min(
+              MAX_WAIT_NANOS + OWN_LAG_MULTIPLE * detector.getMeanLagNanos(),
+              request.timeoutNanos() / 2);
+      long remainingNanos = startNanos + maxWaitNanos - lane.scheduler().getNanos();
+      if (remainingNanos > 0) {
+        timer = lane.scheduler().scheduleTask(remainingNanos, () -> checkWait(call, tracked));
+      } else {
+        call.abortCall();
+        call.cancelTask();
+        tracked.onFailure(
+            SearchFailures.createNoCopy("the delegate has not answered").toException());
+      }
     }
 
     @Override

@@ -43,7 +43,9 @@ public final class StarvationDetector {
   private static final int PROBED_NODE_COUNT = 4;
 
   private static final long MAX_REPORT_AGE_NANOS = Nanos.ofSeconds(2);
-  private static final long PROBE_TIMEOUT_NANOS = Nanos.ofSeconds(1);
+
+  /** Includes the lag of this node, which reads the answers late. */
+  private static final long PROBE_TIMEOUT_NANOS = Nanos.ofSeconds(5);
 
   /** A node that has shed its work runs on time, so the finding outlasts the late windows. */
   private static final long STARVATION_MEMORY_NANOS = Nanos.ofSeconds(5);
@@ -120,6 +122,11 @@ public final class StarvationDetector {
         : healthyNodes.get(scheduler.getRandom().nextInt(healthyNodes.size()));
   }
 
+  /** Returns the mean lag of the search loop in the latest window. */
+  long getMeanLagNanos() {
+    return meanLagNanos;
+  }
+
   /** Keeps {@code node} from being selected until the next comparison. */
   void removeHealthyNode(NodeAddress node) {
     healthyNodes.remove(node);
@@ -182,7 +189,10 @@ public final class StarvationDetector {
     for (NodeInfo node : probedNodes) {
       Runnable countAnswer =
           () -> {
-            if (--pendingCount[0] == 0) {
+            // A majority decides, so that a silent node delays nothing.
+            if (pendingCount[0] > 0
+                && (--pendingCount[0] == 0 || 2 * timelyNodes.size() > probedNodes.size())) {
+              pendingCount[0] = 0;
               finishComparison(timelyNodes, probedNodes.size());
             }
           };
