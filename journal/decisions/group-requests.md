@@ -25,7 +25,7 @@ What remains for each shard is a few loops over dense arrays, and the term weigh
 | option | verdict |
 |---|---|
 | One readability flag for the group | Not built. It would change at each write to any shard, and a search needs to know which shard to wait for. |
-| Acknowledge a write only after its refresh, so that no search waits | Not built. It moves the wait to every write, and the waits are under 1% of the CPU time. |
+| Acknowledge a write only after its refresh, so that no search waits | Not built. It moves the wait to every write, and the waits are about 1% of the CPU time. |
 | Progress objects for sets of shards that split on demand | Not built. Every rule of the tracker would have to split sets, for the same gain. |
 
 ## Each change's own gain
@@ -67,7 +67,7 @@ One profile of fd332684 on 2 nodes of 50 shards of 170,000 listings, at 700 sear
 | fetch | 12% | finding the document 5.2%, decompression 3.1% |
 | matching and counting for facets | 9% | the price filter 3.4% |
 | counting other searches | 9% | the price filter 2.7% |
-| decoding, compiling, planning and term lookups | 10% | |
+| compiling, planning and term lookups | 10% | |
 | ranking by a field | 4% | |
 | HTTP, parsing, rendering, codecs, sockets and coordination | 32% | system calls about 6%, parsing 3.5% |
 
@@ -78,6 +78,6 @@ Allocation is as flat: no site has 5% of the bytes, and the work for each shard 
 | Search the local shards first, and send their threshold with the remote request | 6% | The two searches run in series, and the coordinator must verify the threshold. |
 | Fetch one standard deviation beyond a node's share, instead of two | 1% | A quarter of the searches need a second round. |
 | Analyze a text once for all fields, and scan the JSON once for lookups | under 1% each | |
-| Check the heap every 30 ms instead of 10 | 0.6 to 1.5% of all CPU time | A fatal search could be hedged before its node reports it. |
+| Check the heap every 30 ms instead of 10 | 0.5 to 2% of all CPU time | A fatal search could be hedged before its node reports it. |
 
-The [heap guard](heap-guard.md) takes 0.5% of a search on its path, and its thread 0.8 to 2% of a node. The check of the lease was too small to show in any profile.
+The [heap guard](heap-guard.md) takes 0.5% of a search on its path, and its thread 0.8 to 3% of a node. The check of the lease was too small to show in any profile.
