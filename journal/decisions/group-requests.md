@@ -81,3 +81,14 @@ Allocation is as flat: no site has 5% of the bytes, and the work for each shard 
 | Check the heap every 30 ms instead of 10 | 0.5 to 2% of all CPU time | A fatal search could be hedged before its node reports it. |
 
 The [heap guard](heap-guard.md) takes 0.5% of a search on its path, and its thread 0.8 to 3% of a node. The check of the lease was too small to show in any profile.
+
+## Do the tests notice?
+
+| defect | failed |
+|---|---|
+| A store that closes during the acquisition is accepted | `SearchConsistencyTest` |
+| The array of stores outlives a change of the index's routing | 7 of 48 runs of the replication's `RandomFaultTest` |
+| The shown ties do not extend the hashed hits | `RankingsTest` |
+| An extended mask skips one document | `SlotMasksTest`, which was added because one seed of `GroupEquivalenceTest` had passed |
+
+The equivalence tests, `FastPathEquivalenceTest` included, try to acquire two of three groups as `AlignedShards`.
