@@ -21,19 +21,11 @@ final class CompactPlanner {
   private static final double MOVED_GROUP_COST = 1;
   private static final double COLD_NODE_COST = 1;
   private static final double SHARED_HOST_COST = 0.3;
+  private static final double HOST_LOAD_COST = 2;
   private static final double HOST_FILL_COST = 0.1;
 
   /** A group of unknown or little load is placed as if it had this share of the mean load. */
   private static final double MIN_RELATIVE_GROUP_LOAD = 0.5;
-
-  /** The sums over the nodes of one host. */
-  private static final class Host {
-    double load;
-    double loadWeight;
-    double copyCount;
-    double copyWeight;
-    int plannedGroupCount;
-  }
 
   private record Group(BitSet shardNumbers, List<TrackedNode> nodes) {}
 
@@ -44,7 +36,9 @@ final class CompactPlanner {
   private final int zoneLimit;
   private final long nowNanos;
   private final List<TrackedNode> candidates;
-  private final Map<String, Host> hosts = new HashMap<>();
+  private final HostTotals hostLoads;
+  private final HostTotals hostFills;
+  private final Map<String, Integer> groupCountsByHost = new HashMap<>();
   private final double copyShare;
 
   /** Of {@code nodes} with equal costs, the first is chosen. */
@@ -62,13 +56,8 @@ final class CompactPlanner {
     this.zoneLimit = zoneLimit;
     this.nowNanos = nowNanos;
     candidates = new ArrayList<>(nodes);
-    for (TrackedNode node : nodes) {
-      Host host = getHost(node);
-      host.load += getOtherLoad(node);
-      host.loadWeight += node.loadWeight;
-      host.copyCount += countOtherCopies(node);
-      host.copyWeight += node.copyWeight;
-    }
+    hostLoads = new HostTotals(nodes, this::getOtherLoad, node -> node.loadWeight);
+    hostFills = new HostTotals(nodes, this::countOtherCopies, node -> node.copyWeight);
     copyShare = nodes.stream().mapToInt(this::countOtherCopies).average().orElse(0);
   }
 
@@ -128,23 +117,31 @@ final class CompactPlanner {
 
   private double computeCost(Group group, TrackedNode node) {
     int size = group.shardNumbers.cardinality();
-    Host host = getHost(node);
     double fill =
         (countOtherCopies(node) + size) / node.copyWeight
-            + HOST_FILL_COST * host.copyCount / host.copyWeight;
+            + HOST_FILL_COST * hostFills.getMean(node);
     double cost =
         fill / Math.max(size, copyShare)
             + MOVED_GROUP_COST * countMissing(group, node) / size
-            + SHARED_HOST_COST * host.plannedGroupCount;
+            + SHARED_HOST_COST * groupCountsByHost.getOrDefault(node.getHost(), 0);
+    return cost
+        + computeLoadCost(
+            node, getOtherLoad(node), sizing.computeLoad(size), hostLoads, model, nowNanos);
+  }
+
+  /** Returns the cost of adding a compact group of {@code load} to {@code otherLoad}. */
+  static double computeLoadCost(
+      TrackedNode node, double otherLoad, double load, HostTotals hostLoads, LoadModel model, long nowNanos) {
     double meanLoad = model.getMeanLoad();
-    if (meanLoad > 0) {
-      double groupLoad = Math.max(sizing.computeLoad(size), MIN_RELATIVE_GROUP_LOAD * meanLoad);
-      double newLoad =
-          (getOtherLoad(node) + groupLoad) / node.loadWeight + 2 * host.load / host.loadWeight;
-      cost += groupLoad * newLoad / (meanLoad * meanLoad);
-      cost += node.isCold(nowNanos) ? COLD_NODE_COST * groupLoad / meanLoad : 0;
+    if (meanLoad == 0) {
+      return 0;
     }
-    return cost;
+    double relativeLoad = Math.max(load / meanLoad, MIN_RELATIVE_GROUP_LOAD);
+    double nodeLoad = (otherLoad / meanLoad + relativeLoad) / node.loadWeight;
+    return relativeLoad
+        * (nodeLoad
+            + HOST_LOAD_COST * hostLoads.getMean(node) / meanLoad
+            + (node.isCold(nowNanos) ? COLD_NODE_COST : 0));
   }
 
   private boolean isAllowed(Group group, TrackedNode node) {
@@ -163,9 +160,8 @@ final class CompactPlanner {
   private void addNode(Group group, TrackedNode node) {
     group.nodes.add(node);
     candidates.remove(node);
-    Host host = getHost(node);
-    host.load += sizing.computeLoad(group.shardNumbers.cardinality());
-    host.plannedGroupCount++;
+    hostLoads.addQuantity(node, sizing.computeLoad(group.shardNumbers.cardinality()));
+    groupCountsByHost.merge(node.getHost(), 1, Integer::sum);
   }
 
   private int countMissing(Group group, TrackedNode node) {
@@ -178,10 +174,6 @@ final class CompactPlanner {
     return group.shardNumbers.stream()
         .mapToObj(shards::get)
         .filter(shard -> !node.shards.contains(shard.id));
-  }
-
-  private Host getHost(TrackedNode node) {
-    return hosts.computeIfAbsent(node.getHost(), _ -> new Host());
   }
 
   private double getOtherLoad(TrackedNode node) {

@@ -277,8 +277,8 @@ final class GroupReservations {
 
   /** A compact group that has overloaded its node would overload the next one too. */
   private int selectKeptGroupSize(IndexUuid index, int size) {
-    int targetSize = model.getSizing(index).getTargetSize();
-    return tracker.isCompact(index) && 2 * size >= 3 * targetSize ? targetSize : size;
+    GroupSizing sizing = model.getSizing(index);
+    return sizing.isOversizedCompactGroup(size) ? sizing.getTargetSize() : size;
   }
 
   /** Returns the copies that {@code shard} will have once its reserved recoveries have finished. */

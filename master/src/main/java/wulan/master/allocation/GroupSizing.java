@@ -126,6 +126,11 @@ record GroupSizing(
     return groupSize > (explicit ? splitAbove : HYSTERESIS * splitAbove);
   }
 
+  /** Returns whether the index is compact, and a group of {@code groupSize} has too much load. */
+  boolean isOversizedCompactGroup(int groupSize) {
+    return compact != null && groupSize >= MAX_OVERSIZE * getTargetSize();
+  }
+
   /** Returns the size of the equal parts into which a group of {@code groupSize} is split. */
   int computePieceSize(int groupSize) {
     return Math.ceilDiv(groupSize, Math.ceilDiv(groupSize, splitAbove));

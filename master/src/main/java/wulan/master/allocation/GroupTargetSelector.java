@@ -88,6 +88,8 @@ final class GroupTargetSelector {
     int fullSize = Math.min(maxSize, members.size());
     long nowNanos = scheduler.getNanos();
     Map<String, Choice> groupsByZone = new HashMap<>();
+    HostTotals hostLoads =
+        new HostTotals(rules.getAvailableNodes(), node -> node.load, node -> node.loadWeight);
     Choice bestChoice = null;
     double bestCost = Double.MAX_VALUE;
     for (TrackedNode node : candidates) {
@@ -100,7 +102,7 @@ final class GroupTargetSelector {
       }
       double cost =
           MISSING_MEMBERS_COST * (fullSize - size) / fullSize
-              + computeNodeCost(node, index, size, nowNanos);
+              + computeNodeCost(node, index, size, hostLoads, nowNanos);
       if (cost >= bestCost || !node.disk.hasSpaceForMove(group.byteCount)) {
         continue;
       }
@@ -133,13 +135,17 @@ final class GroupTargetSelector {
   }
 
   /** Returns the cost of growing the node's group of {@code index} to {@code newSize}. */
-  private double computeNodeCost(TrackedNode node, IndexUuid index, int newSize, long nowNanos) {
+  private double computeNodeCost(TrackedNode node, IndexUuid index, int newSize, HostTotals hostLoads, long nowNanos) {
     GroupSizing sizing = model.getSizing(index);
     boolean compact = tracker.isCompact(index);
     int oldSize = node.getGroupSize(index);
     double cost =
         (node.getCopyCount(compact) + node.getReservedCount(compact) + newSize - oldSize)
             / Math.max(newSize, model.getMeanCopyCount(compact) * node.copyWeight);
+    if (compact) {
+      double otherLoad = node.load - sizing.computeLoad(oldSize);
+      return cost + CompactPlanner.computeLoadCost(node, otherLoad, sizing.computeLoad(newSize), hostLoads, model, nowNanos);
+    }
     double loadShare = model.getMeanLoad() * node.loadWeight;
     if (loadShare > 0) {
       double oldLoad = (node.load - sizing.computeLoad(oldSize)) / loadShare;

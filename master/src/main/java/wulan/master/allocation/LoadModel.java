@@ -95,8 +95,7 @@ final class LoadModel {
     long maxGroupBytes = getMaxGroupBytes();
     for (IndexMetadata index : indices) {
       tracker.setCompact(
-          index.uuid(),
-          isCompactIfSmall(index.uuid()) && estimateGroupBytes(index.uuid()) <= maxGroupBytes);
+          index.uuid(), isCompactIfSmall(index.uuid()) && isSmall(index.uuid(), maxGroupBytes));
     }
     updateSizings(indices);
     for (TrackedNode node : nodes) {
@@ -226,6 +225,17 @@ final class LoadModel {
     }
     advice.sort(Comparator.comparingDouble(Advice::relativeLoad).reversed());
     return advice;
+  }
+
+  /** Until a new master has a report of its sizes, the groups of {@code index} are the evidence. */
+  private boolean isSmall(IndexUuid index, long maxGroupBytes) {
+    List<TrackedShard> shards = tracker.getShards(index);
+    if (shards.stream().anyMatch(shard -> shard.sizeReported || shard.isNew())) {
+      return estimateGroupBytes(index) <= maxGroupBytes;
+    }
+    return tracker.isCompact(index)
+        || shards.getFirst().copies.stream()
+            .anyMatch(copy -> copy.node().getGroupSize(index) > Layout.GRID_SIDE);
   }
 
   private List<IndexMetadata> listIndices() {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.master.allocation.MovePlan.Priority;
+import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
 import wulan.state.ClusterState;
 import wulan.state.settings.ClusterSettings;
@@ -91,7 +92,8 @@ final class Rebalancer {
       regrouper.planMerges();
       resizer.planSplits();
       resizer.planMerges(vacancies.listUnsettledIndices());
-      if (complete) {
+      // Until a split has ended, the nodes and hosts of its groups only seem overloaded.
+      if (complete && plan.getMoves().stream().noneMatch(move -> move.priority() == Priority.SPLIT)) {
         balancer.planLoadMoves();
         balancer.planCountMoves(true);
       }
@@ -119,8 +121,16 @@ final class Rebalancer {
     Set<ShardId> refilledShards = vacancies.listRefilledShards();
     pendingMoves.removeIf(
         move ->
-            tracker.findShard(move.shardId()) == null || refilledShards.contains(move.shardId()));
+            tracker.findShard(move.shardId()) == null || refilledShards.contains(move.shardId()) || delaysSplit(move));
     return new MovePlan(tracker, rules, model, pendingMoves, nowNanos);
+  }
+
+  /** An overload holds the normal moves, and a split waits for the moves of its index. */
+  private boolean delaysSplit(MovePlan.Move move) {
+    IndexUuid index = move.shardId().index();
+    return move.priority() == Priority.NORMAL
+        && !condition.allowsRegrouping()
+        && model.getSizing(index).isOversizedCompactGroup(move.source().getGroupSize(index));
   }
 
   private IndexRegrouper createRegrouper(MovePlan plan, long nowNanos) {

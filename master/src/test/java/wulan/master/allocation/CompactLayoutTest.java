@@ -277,6 +277,38 @@ class CompactLayoutTest {
   }
 
   @Test
+  void newMasterDoesNotMirrorLargeShardsBeforeItKnowsTheirSize() {
+    master.addNodes(100, 3);
+    IndexUuid index = createIndices(1, 0).getFirst();
+    master.setShardBytes(LARGE_SHARD_BYTES);
+    master.runUntilSettled();
+
+    master.putIndexSetting(index, IndexSettings.REPLICA_COUNT.key(), 1);
+    master.electMaster();
+    master.runUntilSettled();
+
+    assertThat(listNodeSets(index)).hasSizeGreaterThan(90);
+  }
+
+  @Test
+  void movesThatAnOverloadHoldsDoNotDelayASplit() {
+    master.addNodes(10, 1);
+    List<IndexUuid> indices = createIndices(5, 1);
+    ZipfTraffic lightTraffic = new ZipfTraffic(indices, SMALL_SHARD_SIZE, 100);
+    master.addNodes(30, 1);
+    for (int second = 0; second < 200 && master.recoveryCount == 0; second++) {
+      lightTraffic.runSeconds(master, 1);
+    }
+    IndexUuid movingIndex =
+        indices.stream().filter(index -> listNodeSets(index).size() > 2).findFirst().orElseThrow();
+    master.medianSearchNanos = Nanos.ofSeconds(1);
+
+    new ZipfTraffic(List.of(movingIndex), SMALL_SHARD_SIZE, 5_000).runSeconds(master, 100);
+
+    assertGroupCount(movingIndex, 8);
+  }
+
+  @Test
   void compactIndexDoesNotUnbalanceTheCopiesOfLargeShards() {
     List<NodeInfo> nodes = master.addNodes(12, 1);
     IndexUuid smallIndex = master.createIndex("small", 100, 1);

@@ -10,6 +10,7 @@ import wulan.runtime.NodeId;
 import wulan.state.ClusterState;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
+import wulan.state.index.IndexSettings;
 import wulan.state.node.NodeInfo;
 import wulan.state.settings.ClusterSettings;
 import wulan.state.shard.ShardRouting;
@@ -100,6 +101,7 @@ class FullScalePlacementTest {
   @Test
   void splitsOnlyTheBusiestIndicesOfSmallShards() {
     Cluster cluster = createCluster("grid", 850, 8);
+    cluster.master().advanceClock(TrackedNode.WARM_UP_NANOS);
     ZipfTraffic.Outcome initial = measureLayout("compact", cluster, false).steady();
     ZipfTraffic.Outcome resized = measureLayout("compact", cluster, true).steady();
 
@@ -108,6 +110,15 @@ class FullScalePlacementTest {
     assertThat(resized.meanFanOut()).isLessThan(4.5);
     assertThat(resized.maxLoad()).isLessThan(0.55 * initial.maxLoad());
     assertThat(resized.maxHostLoad()).isLessThan(0.7 * initial.maxHostLoad());
+
+    ModelMaster master = cluster.master();
+    master.recoveryCount = 0;
+    master.putIndexSetting(
+        cluster.traffic().indices().getFirst(), IndexSettings.REPLICA_COUNT.key(), 3);
+    cluster.traffic().runUntilSettled(master);
+    assertThat(master.recoveryCount).as("moves for 200 added copies").isLessThan(2_500);
+    assertThat(cluster.traffic().measureLoad(master.getState()).maxHostLoad())
+        .isLessThan(1.2 * resized.maxHostLoad());
   }
 
   @Test

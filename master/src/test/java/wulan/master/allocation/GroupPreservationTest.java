@@ -70,9 +70,11 @@ class GroupPreservationTest {
   @CsvSource({"0,1", "1,2", "1,4"})
   void addedReplicasFormGroupsAndShareTheSearchesEvenly(int replicaCount, int newReplicaCount) {
     ModelMaster master = new ModelMaster(1);
-    master.putClusterSetting(ClusterSettings.REBALANCE_ENABLE.key(), "none");
     master.addNodes(NODE_COUNT, 3);
     IndexUuid index = master.createIndex("listings", 100, replicaCount);
+    master.setShardBytes(FULL_SHARD_SIZE * TrafficCluster.DOCUMENT_BYTES);
+    master.runUntilSettled();
+    master.putClusterSetting(ClusterSettings.REBALANCE_ENABLE.key(), "none");
 
     master.putIndexSetting(index, IndexSettings.REPLICA_COUNT.key(), newReplicaCount);
     master.runSeconds(60);

@@ -22,24 +22,14 @@ import wulan.state.node.NodeInfo;
 class NodeReplacementTest {
   private final ModelMaster master = new ModelMaster(1);
 
-  /**
-   * {@code maxRebuildFactor} bounds the recoveries for each lost copy until all shards have their
-   * copies again. Small shards are gathered before the test can observe that state.
-   */
   @ParameterizedTest
-  @CsvSource({
-    "400,1,3,120,170000,1.2",
-    "400,8,3,120,850,2.1",
-    "40,1,3,12,170000,1.2",
-    "5,1,1,1,170000,1.2"
-  })
+  @CsvSource({"400,1,3,120,170000", "400,8,3,120,850", "40,1,3,12,170000", "5,1,1,1,170000"})
   void rebuildMovesOnlyTheLostCopiesAndTheReplacementRestoresTheLayout(
       int nodeCount,
       int nodesPerHost,
       int zoneCount,
       int indexCount,
-      int documentsPerShard,
-      double maxRebuildFactor) {
+      int documentsPerShard) {
     master.addNodes(nodeCount, zoneCount, nodesPerHost);
     ZipfTraffic traffic = createIndices(indexCount, documentsPerShard);
     traffic.runUntilSettled(master);
@@ -51,12 +41,15 @@ class NodeReplacementTest {
 
     master.setOnline(lostNodes, false);
     int elapsedSeconds = 0;
+    int startedCount;
     do {
+      // The gathering can start in the batch that ends the rebuild.
+      startedCount = master.recoveryCount;
       traffic.runSeconds(master, 1);
-    } while (++elapsedSeconds < 300 && !isComplete(master.getState()));
-    assertThat((double) master.recoveryCount)
+    } while (++elapsedSeconds < 300 && !hasTwoActiveCopies(master.getState()));
+    assertThat((double) startedCount)
         .as("recoveries until every shard has all copies again")
-        .isBetween((double) lostCount, maxRebuildFactor * lostCount);
+        .isBetween((double) lostCount, 1.2 * lostCount);
     traffic.runSeconds(master, 300 - elapsedSeconds);
 
     int rebuildCount = master.recoveryCount;
@@ -149,6 +142,8 @@ class NodeReplacementTest {
     for (int i = 0; i < indexCount; i++) {
       indices.add(master.createIndex("listings-" + i, 100, 1));
     }
+    master.setShardBytes(documentsPerShard * TrafficCluster.DOCUMENT_BYTES);
+    master.runUntilSettled();
     Collections.shuffle(indices, new SplittableRandom(1));
     return new ZipfTraffic(indices, documentsPerShard);
   }
@@ -160,6 +155,11 @@ class NodeReplacementTest {
     return state.nodes().values().stream()
         .filter(node -> node.getAddress().host().equals(host))
         .toList();
+  }
+
+  private static boolean hasTwoActiveCopies(ClusterState state) {
+    return Placements.streamShards(state)
+        .allMatch(routing -> routing.listActiveCopies(state).size() >= 2);
   }
 
   private long sumCopies(List<NodeInfo> nodes) {

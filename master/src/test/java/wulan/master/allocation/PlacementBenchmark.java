@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Locale;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import wulan.state.admin.ReplicaAdviceRequest;
@@ -53,6 +54,18 @@ class PlacementBenchmark {
         "lose a zone of " + cluster.countCopies(zoneNodes) + " copies",
         () -> cluster.master().setOnline(zoneNodes, false));
     runStep("return that zone", () -> cluster.master().setOnline(zoneNodes, true));
+  }
+
+  @Test
+  void mergeTheGridsOfAnEarlierRelease() {
+    cluster = TrafficCluster.createGridCluster(NODE_COUNT, 8, TrafficCluster.SMALL_SHARD_SIZE);
+    runStep("merge grids of small shards", () -> {});
+  }
+
+  @Test
+  void growShards() {
+    startCluster(1, TrafficCluster.SMALL_SHARD_SIZE);
+    runStep("grow the shards to 200 MiB", () -> cluster.master().setShardBytes(200 << 20));
   }
 
   private void startCluster(int nodesPerHost, int documentsPerShard) {

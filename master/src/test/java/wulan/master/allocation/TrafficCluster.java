@@ -24,7 +24,7 @@ record TrafficCluster(ModelMaster master, List<NodeInfo> nodes, ZipfTraffic traf
   /** With fewer samples, their noise raises the maximum over the nodes by up to a third. */
   private static final int SAMPLE_FACTOR = 10;
 
-  private static final long DOCUMENT_BYTES = 7000;
+  static final long DOCUMENT_BYTES = 7000;
 
   static TrafficCluster createCluster(int nodeCount, int nodesPerHost, int documentsPerShard) {
     return createCluster(new ModelMaster(1), nodeCount, nodesPerHost, documentsPerShard);
