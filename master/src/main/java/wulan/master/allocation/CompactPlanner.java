@@ -131,7 +131,12 @@ final class CompactPlanner {
 
   /** Returns the cost of adding a compact group of {@code load} to {@code otherLoad}. */
   static double computeLoadCost(
-      TrackedNode node, double otherLoad, double load, HostTotals hostLoads, LoadModel model, long nowNanos) {
+      TrackedNode node,
+      double otherLoad,
+      double load,
+      HostTotals hostLoads,
+      LoadModel model,
+      long nowNanos) {
     double meanLoad = model.getMeanLoad();
     if (meanLoad == 0) {
       return 0;

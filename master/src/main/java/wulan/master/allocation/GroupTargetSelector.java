@@ -135,7 +135,8 @@ final class GroupTargetSelector {
   }
 
   /** Returns the cost of growing the node's group of {@code index} to {@code newSize}. */
-  private double computeNodeCost(TrackedNode node, IndexUuid index, int newSize, HostTotals hostLoads, long nowNanos) {
+  private double computeNodeCost(
+      TrackedNode node, IndexUuid index, int newSize, HostTotals hostLoads, long nowNanos) {
     GroupSizing sizing = model.getSizing(index);
     boolean compact = tracker.isCompact(index);
     int oldSize = node.getGroupSize(index);
@@ -144,7 +145,9 @@ final class GroupTargetSelector {
             / Math.max(newSize, model.getMeanCopyCount(compact) * node.copyWeight);
     if (compact) {
       double otherLoad = node.load - sizing.computeLoad(oldSize);
-      return cost + CompactPlanner.computeLoadCost(node, otherLoad, sizing.computeLoad(newSize), hostLoads, model, nowNanos);
+      return cost
+          + CompactPlanner.computeLoadCost(
+              node, otherLoad, sizing.computeLoad(newSize), hostLoads, model, nowNanos);
     }
     double loadShare = model.getMeanLoad() * node.loadWeight;
     if (loadShare > 0) {

@@ -15,7 +15,7 @@ record IndexLoad(double searchesPerSecond, double documentsPerShard, double writ
   private static final double WRITE_SECONDS = 150e-6;
 
   /** The writes of one shard for each of its searches, at the site's mix on 100 shards. */
-  private static final double TYPICAL_WRITES_PER_SEARCH = 0.024;
+  static final double TYPICAL_WRITES_PER_SEARCH = 0.024;
 
   /** Replaces the measured writes, so that the result changes only with the searches. */
   IndexLoad withTypicalWrites() {

@@ -82,6 +82,7 @@ final class MovePlan {
   private final double maxLoad;
   private final boolean distinctPartners;
   private final long nowNanos;
+  private int compactMoveCount;
 
   /** {@code model} has just been updated. */
   MovePlan(
@@ -217,9 +218,14 @@ final class MovePlan {
     return movingIndices.contains(index);
   }
 
-  /** A compact index that has moves keeps its other groups, whose nodes those moves depend on. */
-  boolean isRegrouping(IndexUuid index) {
-    return isCompact(index) && hasMoves(index);
+  /**
+   * Returns whether balancing may move a group of {@code index}. The moves of a compact index
+   * depend on the nodes of its other groups. Few compact groups move at a time, because the next
+   * measurement can show that a split relieves their host.
+   */
+  boolean mayBalanceIndex(IndexUuid index) {
+    return !isCompact(index)
+        || (!hasMoves(index) && compactMoveCount < rules.getAvailableNodes().size());
   }
 
   boolean hasMoves(ShardId shardId) {
@@ -362,6 +368,7 @@ final class MovePlan {
     movesByShard.computeIfAbsent(move.shardId(), _ -> new ArrayList<>()).add(move);
     model.reserveCopy(move.target(), index);
     movingIndices.add(index);
+    compactMoveCount += isCompact(index) ? 1 : 0;
     idleNodes.remove(move.source());
     idleNodes.remove(move.target());
   }

@@ -127,7 +127,7 @@ final class NodeBalancer {
   private boolean swapGroups(TrackedNode source, TrackedNode target) {
     IndexUuid returnedIndex =
         target.groups.keySet().stream()
-            .filter(index -> !source.groups.containsKey(index))
+            .filter(index -> !source.groups.containsKey(index) && plan.mayBalanceIndex(index))
             .min(Comparator.comparingDouble(index -> plan.getGroupLoad(target, index)))
             .orElse(null);
     if (returnedIndex == null || source.disk.isAboveLowWatermark()) {
@@ -180,7 +180,7 @@ final class NodeBalancer {
             .filter(
                 candidate ->
                     !target.groups.containsKey(candidate)
-                        && !plan.isRegrouping(candidate)
+                        && plan.mayBalanceIndex(candidate)
                         && isSuitable.test(candidate))
             .sorted(Comparator.comparingDouble(cost))
             .toList()) {

@@ -93,7 +93,8 @@ final class Rebalancer {
       resizer.planSplits();
       resizer.planMerges(vacancies.listUnsettledIndices());
       // Until a split has ended, the nodes and hosts of its groups only seem overloaded.
-      if (complete && plan.getMoves().stream().noneMatch(move -> move.priority() == Priority.SPLIT)) {
+      if (complete
+          && plan.getMoves().stream().noneMatch(move -> move.priority() == Priority.SPLIT)) {
         balancer.planLoadMoves();
         balancer.planCountMoves(true);
       }
@@ -121,7 +122,9 @@ final class Rebalancer {
     Set<ShardId> refilledShards = vacancies.listRefilledShards();
     pendingMoves.removeIf(
         move ->
-            tracker.findShard(move.shardId()) == null || refilledShards.contains(move.shardId()) || delaysSplit(move));
+            tracker.findShard(move.shardId()) == null
+                || refilledShards.contains(move.shardId())
+                || delaysSplit(move));
     return new MovePlan(tracker, rules, model, pendingMoves, nowNanos);
   }
 

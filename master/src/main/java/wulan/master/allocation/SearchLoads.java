@@ -107,12 +107,19 @@ final class SearchLoads {
     }
     boolean hasSearchRate = isMeasured() && rates.windowCount > 0;
     int shardCount = tracker.getMetadata(index).shardCount();
-    return hasSearchRate || rates.writesPerSecond > 0
-        ? new IndexLoad(
-            hasSearchRate ? rates.shardSearchesPerSecond / shardCount : 0,
-            rates.documentsPerShard,
-            rates.writesPerSecond / shardCount)
-        : null;
+    if (!hasSearchRate && rates.writesPerSecond == 0) {
+      return null;
+    }
+    double searchesPerSecond = hasSearchRate ? rates.shardSearchesPerSecond / shardCount : 0;
+    // Writes that are typical for the searches are no bulk load, and count from their first window.
+    double typicalWrites =
+        Math.min(
+            rates.latestWritesPerSecond / shardCount,
+            IndexLoad.TYPICAL_WRITES_PER_SEARCH * searchesPerSecond);
+    return new IndexLoad(
+        searchesPerSecond,
+        rates.documentsPerShard,
+        Math.max(typicalWrites, rates.writesPerSecond / shardCount));
   }
 
   private long countWindowSearches() {

@@ -25,11 +25,7 @@ class NodeReplacementTest {
   @ParameterizedTest
   @CsvSource({"400,1,3,120,170000", "400,8,3,120,850", "40,1,3,12,170000", "5,1,1,1,170000"})
   void rebuildMovesOnlyTheLostCopiesAndTheReplacementRestoresTheLayout(
-      int nodeCount,
-      int nodesPerHost,
-      int zoneCount,
-      int indexCount,
-      int documentsPerShard) {
+      int nodeCount, int nodesPerHost, int zoneCount, int indexCount, int documentsPerShard) {
     master.addNodes(nodeCount, zoneCount, nodesPerHost);
     ZipfTraffic traffic = createIndices(indexCount, documentsPerShard);
     traffic.runUntilSettled(master);
