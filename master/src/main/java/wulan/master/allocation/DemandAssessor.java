@@ -110,8 +110,11 @@ final class DemandAssessor {
               new ShardDemand.Deferred(
                   dueNanos,
                   "allocation_delayed",
-                  "waiting for node [%s] to return, see [%s]"
-                      .formatted(copy.node().info.name(), IndexSettings.NODE_LEFT_DELAY.key()));
+                  copy.active()
+                      ? "the slow node [%s] keeps its copy unless it stays late"
+                          .formatted(copy.node().info.name())
+                      : "waiting for node [%s] to return, see [%s]"
+                          .formatted(copy.node().info.name(), IndexSettings.NODE_LEFT_DELAY.key()));
         }
       }
     }
