@@ -21,6 +21,8 @@ A bounded model of the chosen rule passed with 414,556 states. The simulator the
 - **`PeerProber` counted the time between two pings as silence.** A replica with fsyncs of 0.6 s was pinged that rarely, so a pause of 0.3 s made it unreachable. At most one ping interval counts now.
 - **A copy that is being replaced does not count** among the two others. Otherwise the move of a primary would remove the slow copy, and then retire its own source.
 
+**Later,** the rebuild was [delayed while slowness moves between hosts](noisy-hosts.md).
+
 **Cost.** The writes and gets of a shard wait for its slow copy from the mark until the replacement is in sync, which is 5 s plus the time of the rebuild.
 
 One client wrote to a shard of 1,000 documents with one replica, on four data nodes. Every fsync of the replica's node then took 300 ms. The releases ran alternately, three times each, on a machine with a load average of 100 to 300.

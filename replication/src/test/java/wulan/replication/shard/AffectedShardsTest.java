@@ -1,26 +1,26 @@
 package wulan.replication.shard;
 
-import wulan.runtime.NodeId;
-import wulan.runtime.NodeIdentity;
-import wulan.runtime.network.NodeAddress;
-import wulan.state.StateDelta;
-import wulan.state.shard.ShardRouting;
-import wulan.state.shard.ShardCopy;
-import wulan.runtime.ShardId;
-import wulan.state.witness.WalWitnesses;
-import wulan.state.mapping.Mapping;
-import wulan.state.settings.Settings;
-import wulan.state.index.IndexMetadata;
-import wulan.state.StateChange;
-import wulan.state.ClusterState;
-import wulan.state.node.NodeInfo;
-import wulan.runtime.IndexUuid;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.NodeId;
+import wulan.runtime.NodeIdentity;
+import wulan.runtime.ShardId;
+import wulan.runtime.network.NodeAddress;
+import wulan.state.ClusterState;
+import wulan.state.StateChange;
+import wulan.state.StateDelta;
+import wulan.state.index.IndexMetadata;
+import wulan.state.mapping.Mapping;
+import wulan.state.node.NodeInfo;
+import wulan.state.settings.Settings;
+import wulan.state.shard.ShardCopy;
+import wulan.state.shard.ShardRouting;
+import wulan.state.witness.WalWitnesses;
 
 /** Shard {@code i} of two has its only copy on node {@code i}. */
 class AffectedShardsTest {
