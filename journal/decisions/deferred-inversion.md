@@ -1,5 +1,7 @@
 # One analyzed form for both tails, and inversion in batches
 
+[Lazy inversion](lazy-inversion.md) has since replaced the batches. The analyzed form and the live documents remain.
+
 ## Problem
 
 With a [shared index](shared-index.md), each copy analyzed a write twice and inverted it into two tails, and each refresh copied the live documents of the segment that had
