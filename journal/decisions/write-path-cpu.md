@@ -1,5 +1,7 @@
 # CPU of a single-document write
 
+[Batches of requests](request-batches.md) have since replaced the pacing that this entry describes.
+
 ## Problem
 
 The goal was about 100 µs for an update with one replica. With the tail segment, the data nodes spent

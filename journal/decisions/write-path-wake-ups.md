@@ -1,5 +1,7 @@
 # The messages and wake-ups of a write
 
+[Batches of requests](request-batches.md) have since replaced the pacing of writes.
+
 **Problem.** The target at full count is 1.0 ms and 8 packets for each operation. A node there handles about 150 writes a second in each of its three roles, so almost nothing is batched.
 
 **Method.** Four data nodes with `--processors 3` ran `wulan bench --profile wide --listings-per-shard 500 --mix 12:5:0 --rate 900`, which is 225 operations a second for each node. CPU time and wake-ups come from `/proc`,
