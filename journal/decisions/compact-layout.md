@@ -71,6 +71,7 @@ The idle work of 2,400 copies is in both columns, so the absolute times say noth
 | Added replicas ignored hosts. | One host had 3.7 cores of load, against a mean of 1.1. | They use the costs of the planner: 1.4. |
 | A split waited for the pace, for queued rebuilds and for a warm cluster. | Found by reading, after a rehearsal had marked hot nodes as slow: the overload would have blocked its own remedy. | It waits for none of them. |
 | Writes counted only from their second window. | Without them no split seemed to help, so the first one came 10 s late. | They count at once, up to the typical share beside the searches. |
+| Loads under 0.1 cores and the latencies of cold nodes were ignored. | Two cold real nodes refused searches for about a minute beside six idle ones, since refused searches are not measured. | The floor is 0.02 cores, and cold nodes count. |
 | An index counted as outgrown if most of its shards were mirrored. | An election during the move left it on scattered nodes. | Any set of nodes that shares over ten shards counts. |
 
 ## Costs elsewhere, and what is left
@@ -78,6 +79,7 @@ The idle work of 2,400 copies is in both columns, so the absolute times say noth
 - **The busiest indices are on four nodes for their first 20 to 40 s of traffic.** At the full peak the model's hottest node has 1.9 cores then, against 1.3 in the grid.
 - **A lost group is rebuilt from the one node that also takes all of its searches,** four copies at a time.
 - **A bulk load into one index starts on four nodes,** and an expensive search runs on two threads instead of ten.
+- **An existing cluster moves nearly every copy of its searched small shards once:** 22,700 of 24,000 in the model, at the pace that its clients tolerate. A cluster whose shards all outgrow the limit does so too, with rounds of planning of up to 0.4 s.
 - **Nodes have 50 or 100 copies,** where they had 50 to 70.
 - **The three busiest indices send two thirds of the requests that remain.** Each of their nodes gets half of their searches at any group size, so only replicas or a cheaper request relieve it.
 - **Shards over 170 MB keep a fan-out of 10 or more.**

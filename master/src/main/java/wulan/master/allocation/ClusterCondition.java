@@ -30,10 +30,8 @@ final class ClusterCondition {
 
   void recordReport(TrackedNode node, CapacityReport report) {
     recordDelay(node, report.medianSearchNanos());
-    long searchNanos =
-        node.isCold(context.getScheduler().getNanos()) ? 0 : report.medianSearchNanos();
-    node.sustainedSearchNanos = Math.min(node.latestSearchNanos, searchNanos);
-    node.latestSearchNanos = searchNanos;
+    node.sustainedSearchNanos = Math.min(node.latestSearchNanos, report.medianSearchNanos());
+    node.latestSearchNanos = report.medianSearchNanos();
   }
 
   /** Examines every node. */

@@ -24,7 +24,7 @@ final class IndexRegrouper {
   private static final Logger LOG = LoggerFactory.getLogger(IndexRegrouper.class);
 
   /** One index is merged at a time for this many nodes. */
-  private static final int NODES_PER_MERGED_INDEX = 10;
+  private static final int NODES_PER_MERGED_INDEX = 20;
 
   /** A merge is worth its moves from this share of the mean rate of the searched indices. */
   private static final double MIN_RELATIVE_SEARCH_RATE = 0.1;

@@ -33,8 +33,11 @@ final class LoadModel {
    */
   private static final double MAX_IMBALANCE = 3;
 
-  /** Less load than this is not worth any move. */
-  private static final double NEGLIGIBLE_LOAD = 0.1;
+  /**
+   * Less load than this is not worth any move. A cold node is saturated at five times as much, and
+   * the searches that it refuses are not measured.
+   */
+  private static final double NEGLIGIBLE_LOAD = 0.02;
 
   /** A node is saturated if half of its searches take this long. */
   private static final long MIN_SATURATED_NANOS = Nanos.ofMillis(20);

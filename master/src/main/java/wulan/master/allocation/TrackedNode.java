@@ -33,7 +33,7 @@ final class TrackedNode {
   long coldUntilNanos = Long.MIN_VALUE;
   long overloadedUntilNanos = Long.MIN_VALUE;
 
-  /** The median latency of its searches in its last report; 0 while it is cold. */
+  /** The median latency of its searches in its last report. */
   long latestSearchNanos;
 
   /** The lower one of the last two such medians. */

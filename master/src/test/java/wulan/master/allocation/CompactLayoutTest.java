@@ -162,11 +162,11 @@ class CompactLayoutTest {
   }
 
   @Test
-  void slowSearchesSplitAnIndexWhoseEstimatedLoadIsLow() {
+  void slowSearchesOfColdNodesSplitAnIndexWhoseEstimatedLoadIsLow() {
     master.addNodes(20, 3);
     List<IndexUuid> indices = createIndices(1, 1);
-    ZipfTraffic traffic = new ZipfTraffic(indices, SMALL_SHARD_SIZE, 50);
-    traffic.runSeconds(master, 120);
+    ZipfTraffic traffic = new ZipfTraffic(indices, SMALL_SHARD_SIZE, 30);
+    traffic.runSeconds(master, 40);
     assertGroupCount(indices.getFirst(), 2);
 
     listNodeSets(indices.getFirst()).forEach(master.slowNodeIds::addAll);
@@ -294,7 +294,7 @@ class CompactLayoutTest {
   void movesThatAnOverloadHoldsDoNotDelayASplit() {
     master.addNodes(10, 1);
     List<IndexUuid> indices = createIndices(5, 1);
-    ZipfTraffic lightTraffic = new ZipfTraffic(indices, SMALL_SHARD_SIZE, 100);
+    ZipfTraffic lightTraffic = new ZipfTraffic(indices, SMALL_SHARD_SIZE, 50);
     master.addNodes(30, 1);
     for (int second = 0; second < 200 && master.recoveryCount == 0; second++) {
       lightTraffic.runSeconds(master, 1);
