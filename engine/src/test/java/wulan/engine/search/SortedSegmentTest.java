@@ -58,6 +58,8 @@ class SortedSegmentTest {
             () -> TestIndices.createProvider(directory, schemas, LIMITS, StoreDirectory::new))) {
       SearchedGroup group = new SearchedGroup(provider, schemas, SHARD_COUNT);
       group.addFields("{\"city\":{\"type\":\"keyword\"},\"status\":{\"type\":\"keyword\"}}");
+      // A pause of this thread would count as the end of the load, and leave several small files.
+      provider.getSharedIndexes().setEnabled(false);
       for (int id = 0; id < SHARD_COUNT * ID_COUNT; id++) {
         group.applyEdit(id % SHARD_COUNT, "id" + id, generateListing());
       }
@@ -65,6 +67,7 @@ class SortedSegmentTest {
       for (int i = 0; i < 64; i++) {
         filters.recordSearch(Set.of("kind", "city", "status", "place"));
       }
+      provider.getSharedIndexes().setEnabled(true);
       group.waitUntilServed();
       LuceneNodeSearcher lucene = new LuceneNodeSearcher(provider, schemas, LuceneExecutor::new);
       List<Shard> oldShards = group.acquireShards(group.listShardNumbers());
