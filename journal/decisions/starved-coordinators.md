@@ -26,3 +26,21 @@ The finding lasts for 5 s, because a node without work is on time.
 - The request and the response are encoded once more.
 - A search that takes over 1 s runs for that time on the delegate, and then again. That timeout needs no failure detector for the delegates.
 - If a delegated search ends the delegate's process, the starved node repeats it, which a coordinator otherwise does not.
+
+## Measured
+
+One of three data nodes got a third of the searches, which asked about two nodes each. A temporary switch alternated delegation in the same processes, while the host stole 11 to 52% of the cores.
+That node shared one core with six busy processes. Cells are its served searches a second; its refusals in 8 s; and its p50 and p99 in ms.
+
+| offered to it | without delegation | with it |
+|---|---|---|
+| 150/s | 106; 360; 3,326; 7,926 | 155; 0; 472; 978 |
+| 150/s | 156; 0; 2,512; 5,053 | 156; 0; 3,093; 5,270 |
+| 300/s | 116; 1,448; 3,427; 6,940 | 151; 1,148; 4,618; 8,819 |
+| 300/s | 42; 2,072; 3,045; 6,534 | 295; 0; 6,152; 8,924 |
+
+So it served more, but was faster in only one pair. Those runs had a fixed timeout of 1 s for the delegate and for the comparison, which the node's own lag can exceed.
+Both now allow for that lag; that was tested only in simulation. A node that cannot even parse and render its share needs clients that follow `/_ready`.
+
+A node that was stopped for 40 of every 55 ms, at random, had CPU time to spare. Delegation then costs it a second wait: its p50 was 48 and 32 ms, against 19 and 17 for the old build, which was warmer.
+`/_ready` failed about 2 s after the stops began, in both runs. No larger fan-out was measured.
