@@ -63,6 +63,8 @@ That is 40% of the peak's share, because the machine had no more. The times are 
 The compact set was cheaper in all ten pairs, by 1.38 and 1.57 times in the two without steal time. The others understate the gain, since refused searches cost little. No answer was wrong, and no write was lost.
 The idle work of 2,400 copies is in both columns, so the absolute times say nothing about the target.
 
+**A split** ran once on 8 cold nodes without replicas, on 4 saturated cores. It began about 30 s after the traffic, and had not ended 40 s later. All answers were right. A split on a cluster with idle cores has not been timed.
+
 ## What went wrong
 
 | first version | effect | change |

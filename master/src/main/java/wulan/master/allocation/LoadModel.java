@@ -1,6 +1,7 @@
 package wulan.master.allocation;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -44,6 +45,9 @@ final class LoadModel {
 
   /** They must also take this multiple of those of the median node. */
   private static final int MIN_SATURATED_FACTOR = 3;
+
+  /** More than the nodes of an index that saturation can still split. */
+  private static final int MIN_COMPARED_NODE_COUNT = 20;
 
   /** A compact group may take this share of the median disk. */
   private static final double MAX_GROUP_DISK_SHARE = 0.1;
@@ -311,7 +315,10 @@ final class LoadModel {
     List<TrackedNode> nodes = rules.getAvailableNodes();
     long[] latencies =
         nodes.stream().mapToLong(node -> node.sustainedSearchNanos).sorted().toArray();
-    long typicalNanos = nodes.isEmpty() ? 0 : latencies[(nodes.size() - 1) / 2];
+    // A node with few searches reports 0. It stands for a fast one only if few nodes are searched.
+    int idleCount = (int) Arrays.stream(latencies).filter(nanos -> nanos == 0).count();
+    int first = nodes.size() - idleCount >= MIN_COMPARED_NODE_COUNT ? idleCount : 0;
+    long typicalNanos = nodes.isEmpty() ? 0 : latencies[(first + nodes.size() - 1) / 2];
     long minNanos = Math.max(MIN_SATURATED_NANOS, MIN_SATURATED_FACTOR * typicalNanos);
     Map<IndexUuid, Integer> majorities = new HashMap<>();
     for (TrackedNode node : nodes) {

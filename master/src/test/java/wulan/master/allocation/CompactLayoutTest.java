@@ -135,6 +135,22 @@ class CompactLayoutTest {
   }
 
   @Test
+  void nodesWithoutAMedianLatencyDoNotMakeEvenlySlowOnesSaturated() {
+    TrafficCluster cluster = TrafficCluster.createCluster(master, 100, 1, SMALL_SHARD_SIZE);
+    ZipfTraffic traffic = new ZipfTraffic(cluster.traffic().indices(), SMALL_SHARD_SIZE, 2_000);
+    traffic.runUntilSettled(master);
+    cluster.takeMoveCount();
+
+    traffic.indices().subList(0, 5).stream()
+        .flatMap(index -> listNodeSets(index).stream())
+        .forEach(master.slowNodeIds::addAll);
+    traffic.runSeconds(master, 60);
+
+    assertThat(master.slowNodeIds).hasSizeBetween(20, 49);
+    assertThat(cluster.takeMoveCount()).isZero();
+  }
+
+  @Test
   void neitherANightNorAnElectionUndoesASplit() {
     TrafficCluster cluster = TrafficCluster.createCluster(master, 60, 1, SMALL_SHARD_SIZE);
     List<IndexUuid> indices = cluster.traffic().indices();
