@@ -182,3 +182,5 @@ The **run on 400 nodes** then asks:
 3. With the lower fan-out and the cheaper requests, what does the peak cost, where does its time go, and is its p99 within 1.5 times that of three pings?
 4. How long are first traffic and a restart of all nodes refused?
 5. Does the loss of a node, a machine, or a zone with the master stay local and within its time, and does a power loss lose a write?
+
+A **second rehearsal** of the same size asks whether the compact groups, the request batches and the build after a load also gain on machines with a tunnel, where batches could collide, and whether the default interval is the right one there.
