@@ -23,7 +23,7 @@ The cells are µs an operation in the loops and the pools of requests. The other
 | and ticks of 5 ms | 981 | 1,723 | 72 / 226 | 132 / 264 |
 
 The quiet windows are few: they show a gain of about 11% for batches of 20 ms, 15% with ticks, and 25% at 40 ms, and do not resolve the tasks in a row. On starved cores, batches save at most 10%, but ticks halve a search's latency.
-The probable reason is that a sleeping virtual processor waits for the host after each wake-up by another thread. The default of 30 ms with ticks of 3 ms lies between the rows, and leaves about half of the p99 bound.
+The probable reason is that a sleeping virtual processor waits for the host after each wake-up by another thread. The first default, 30 ms with ticks of 3 ms, lay between the rows.
 
 ## The built version
 
@@ -42,9 +42,21 @@ With `production-small` (30,000 listings a shard) on two nodes at 7,000 operatio
 | all 48 s, partly saturated: no batches | 310; 122 | 0.68 | 20 / 393 | 47 / 199 |
 | the same: batches | 306; 107 | 0.61 | 30 / 150 | 62 / 183 |
 
+## The interval, on 80 nodes
+
+Eighty warm nodes on ten machines with a tunnel served 17,000 operations a second, and the setting changed every 20 s, twice in this order. The hosts stole 8 to 9.5 of the 80 cores in every window.
+
+| interval | JVM ms an operation, without C2 | busy cores, with the tunnel and without C2 | time slices | search p50 / p99, ms | write |
+|---|---|---|---|---|---|
+| 30 ms | 1.65; 1.65 | 37.6; 37.2 | 9.3; 8.8 | 36 / 97; 37 / 99 | 53 / 133; 55 / 143 |
+| 0 | 1.82; 1.83 | 42.9; 43.2 | 13.3; 13.4 | 16 / 78; 16 / 75 | 26 / 109; 25 / 105 |
+| **10 ms** | 1.66; 1.72 | 39.3; 40.5 | 10.3; 10.3 | 22 / 69; 23 / 78 | 35 / 103; 35 / 117 |
+
+An interval of 10 ms saves 7% of the cores at the same p99. Tripling it saves 6% more, and costs a quarter of the bound. So the default is 10 ms. The first version also halved the interval twice on busy nodes; from 10 ms that would have made their fsyncs more frequent than in 0.4.0, so it is gone.
+
 ## Costs
 
-- The median latency of a node with 80 to 400 requests a second rises by about 20 ms.
+- The median latency of a node with 80 to 400 requests a second rises by 6 to 10 ms, and by about 20 ms with an interval of 30 ms.
 - A sequential client on a loaded cluster skips the batch, but its messages wait for the ticks. Beside the load of the last table it got 72 to 98 gets a second, against 157 to 571 without batches.
 - A primary whose coordinators each have under 80 requests a second no longer batches its fsyncs beyond group commit.
 - The simulator has no HTTP port, so it runs neither batches nor ticks.

@@ -5,10 +5,10 @@ import java.util.function.LongSupplier;
 import wulan.runtime.Nanos;
 
 /**
- * Decides whether a node starts its client requests in batches, and at which interval. A batch runs
- * each stage of its requests on warm caches, and shares wake-ups, frames and fsyncs. Batches start
- * at multiples of the interval on the wall clock, so the messages of all coordinators reach a node
- * together; a wrong clock costs only speed. See journal/decisions/request-batches.md. Thread-safe.
+ * Decides whether a node starts its client requests in batches. A batch runs each stage of its
+ * requests on warm caches, and shares wake-ups, frames and fsyncs. Batches start at multiples of
+ * the interval on the wall clock, so the messages of all coordinators reach a node together; a
+ * wrong clock costs only speed. See journal/decisions/request-batches.md. Thread-safe.
  *
  * <p>Pacing would throttle clients that send a request only after the previous response. So some
  * cycles begin with a short <em>probe</em>, which inverts the current mode. Pacing is on only while
@@ -34,11 +34,6 @@ public final class RequestPacer {
 
   /** Below this many requests in a cycle, too few would share a batch. */
   private static final int MIN_CYCLE_REQUEST_COUNT = 80;
-
-  /** The interval is halved while a batch would have more requests, which would gain little. */
-  private static final int MAX_BATCH_REQUEST_COUNT = 12;
-
-  private static final int MAX_HALVING_COUNT = 2;
 
   private static final long MAX_INTERVAL_NANOS = Nanos.ofMillis(100);
 
@@ -79,7 +74,7 @@ public final class RequestPacer {
     return Nanos.ofSeconds(now.getEpochSecond()) + now.getNano();
   }
 
-  /** Sets the longest interval, from the next cycle on. With 0, no request waits. */
+  /** Sets the interval, from the next cycle on. With 0, no request waits. */
   public void setMaxInterval(long intervalNanos) {
     maxIntervalNanos = Math.clamp(intervalNanos, 0, MAX_INTERVAL_NANOS);
   }
@@ -141,7 +136,7 @@ public final class RequestPacer {
       passedProbeCount = 0;
       failedProbeCount = 0;
     } else {
-      intervalNanos = selectInterval(requestCount);
+      intervalNanos = maxIntervalNanos;
       if (probeIntervalNanos != mainIntervalNanos) {
         boolean isDependent = isRateDependent(wasPacing);
         passedProbeCount = isDependent ? 0 : passedProbeCount + 1;
@@ -157,18 +152,6 @@ public final class RequestPacer {
     probeRequestCount = 0;
     otherRequestCount = 0;
     concurrent = false;
-  }
-
-  /** Each interval divides the longer ones, so nodes with different rates stay aligned. */
-  private long selectInterval(int cycleRequestCount) {
-    long intervalNanos = maxIntervalNanos;
-    for (int halvingCount = 0;
-        halvingCount < MAX_HALVING_COUNT
-            && cycleRequestCount * intervalNanos > MAX_BATCH_REQUEST_COUNT * CYCLE_NANOS;
-        halvingCount++) {
-      intervalNanos /= 2;
-    }
-    return intervalNanos;
   }
 
   /** Returns whether significantly more requests have arrived while they were not paced. */

@@ -28,17 +28,15 @@ class RequestPacerTest {
   private List<RequestPacer> pacers = createPacers(1);
 
   @ParameterizedTest
-  @CsvSource({"150, 20", "400, 20", "900, 10", "5000, 5"})
-  void startsIndependentRequestsAtMultiplesOfAnIntervalThatFollowsTheRate(
-      int rate, int expectedIntervalMillis) {
+  @ValueSource(ints = {150, 400, 900, 5000})
+  void startsIndependentRequestsAtMultiplesOfTheInterval(int rate) {
     sendIndependentRequests(rate, 5);
 
     sendIndependentRequests(rate, 60);
 
-    long intervalNanos = Nanos.ofMillis(expectedIntervalMillis);
-    assertThat(startNanos.stream().filter(nanos -> nanos % intervalNanos == 0).count())
+    assertThat(startNanos.stream().filter(nanos -> nanos % INTERVAL_NANOS == 0).count())
         .isGreaterThan(startNanos.size() * 90L / 100);
-    assertThat(longestDelayNanos).isBetween(intervalNanos * 9 / 10, intervalNanos);
+    assertThat(longestDelayNanos).isBetween(INTERVAL_NANOS * 9 / 10, INTERVAL_NANOS);
   }
 
   @Test

@@ -131,7 +131,7 @@ public final class ClusterSettings {
   // Writes.
   /** The longest time that a write, a get or a search waits for its batch; at most 100 ms. */
   public static final Setting<Long> MAX_WRITE_BATCH_DELAY =
-      REGISTRY.registerSetting(Setting.ofNanos("cluster.write.max_batch_delay", "30ms"));
+      REGISTRY.registerSetting(Setting.ofNanos("cluster.write.max_batch_delay", "10ms"));
 
   /** How long a large bulk request can wait on an overloaded primary; -1 is no limit. */
   public static final Setting<Long> MAX_WRITE_QUEUE_DELAY =
