@@ -21,6 +21,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [Code reviews against Lucene, Netty and the JDK](decisions/code-review.md)
 - [Cold processes and the collector](decisions/cold-processes.md)
 - [Indexing a listing again, instead of an overlay on its columns](decisions/column-overlay.md)
+- [Two mirrored groups for an index of small shards](decisions/compact-layout.md)
 - [Congested hosts](decisions/congested-hosts.md)
 - [What the fixes after 0.2.0 cost under a steady load](decisions/cost-of-the-correctness-fixes.md)
 - [What the first fixes after 0.4.0 cost together](decisions/cost-of-the-fixes-after-0.4.0.md)
@@ -45,6 +46,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [Formats that can change](decisions/format-evolution.md)
 - [Full disks](decisions/full-disks.md)
 - [A generated class for each record's codec](decisions/generated-codecs.md)
+- [A node request whose cost does not follow its shards](decisions/group-requests.md)
 - [A guard of the heap that needs no estimate](decisions/heap-guard.md)
 - [A cache of hits instead of records](decisions/hit-cache.md)
 - [Closing idle connections](decisions/idle-connections.md)
@@ -57,6 +59,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [What the prototype's ranges and sparse sets gave the kernel](decisions/kernel-ranges-and-leads.md)
 - [Facets on fields with many terms](decisions/large-facets.md)
 - [Sources apart from the index](decisions/large-values.md)
+- [A tail inverts a field when it is first read](decisions/lazy-inversion.md)
 - [A live reindex that catches up](decisions/live-reindex-catch-up.md)
 - [Moving an alias under edits](decisions/live-reindex.md)
 - [Statistics of live documents, corrected for each deletion](decisions/live-statistics.md)
@@ -70,6 +73,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [Modules and packages by job](decisions/modules-and-packages.md)
 - [Alerts, the audit log and certificate reloading](decisions/monitoring.md)
 - [Following the manual on 2 cores](decisions/new-user-check.md)
+- [The control plane on hosts whose noise moves](decisions/noisy-hosts.md)
 - [Surviving one bad sector on a node without a peer](decisions/one-bad-sector.md)
 - [A text finds itself in every chain](decisions/own-text-alternative.md)
 - [Messages and packets of a request](decisions/packets.md)
@@ -90,6 +94,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [Relaying large deltas](decisions/relayed-publication.md)
 - [A relay instead of a removal for a broken or lossy link](decisions/relayed-replication.md)
 - [The replication protocol: where it differs from the starting design](decisions/replication-protocol.md)
+- [Batches of requests, aligned across the cluster](decisions/request-batches.md)
 - [What a node request costs, and how far to split groups](decisions/request-cost.md)
 - [Bounding the heap of request bodies](decisions/request-memory.md)
 - [Allocation and stages of a search outside the shards](decisions/request-path-allocation.md)
@@ -120,8 +125,10 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [Slow copies](decisions/slow-copies.md)
 - [Late, slow and failed nodes](decisions/slow-nodes.md)
 - [Slow update scripts run outside of their shard's batch](decisions/slow-update-scripts.md)
+- [Slowdowns and surges](decisions/slowdowns-and-surges.md)
 - [Snapshots](decisions/snapshots.md)
 - [Searching the long, sorted segments of a shared index](decisions/sorted-segment-execution.md)
+- [Starved coordinators](decisions/starved-coordinators.md)
 - [Where the invariants of the cluster state are checked](decisions/state-invariants.md)
 - [Status page](decisions/status-page.md)
 - [Corruption of an open store](decisions/store-corruption.md)
@@ -142,6 +149,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [The messages and wake-ups of a write](decisions/write-path-wake-ups.md)
 - [Retrying writes and gets at the coordinator](decisions/write-retries.md)
 - [Deciding a write by query on the primary](decisions/writes-by-query.md)
+- [Background work that yields, and one-time work before the first traffic](decisions/yielding-background-work.md)
 
 ## measurements
 
@@ -273,10 +281,13 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [Healthy nodes were evicted for their unreachable peers](bugs/control-plane/healthy-nodes-evicted-for-unreachable-pairs.md)
 - [An isolated node kept its primaries](bugs/control-plane/isolated-node-kept-its-primaries.md)
 - [The reduction to one master left its own shards red (UC4)](bugs/control-plane/last-master-had-no-clean-shutdown.md)
+- [Late hosts delayed the failover of a zone](bugs/control-plane/late-hosts-delayed-the-failover-of-a-zone.md)
+- [A paused coordinator answered 503 although the masters ran](bugs/control-plane/lease-timeout-expired-in-a-pause.md)
 - [`force-master` of 0.2.0 chooses a lower term after one of this release](bugs/control-plane/lower-term-after-a-release-rollback.md)
 - [A mapping change of many indices ended the master](bugs/control-plane/mapping-change-of-many-indices.md)
 - [A shard served nothing after `force-master` lost a mapping change](bugs/control-plane/mapping-version-lost-by-force-master.md)
 - [A returning master sent its mark to the previous address of a voter](bugs/control-plane/marks-for-a-moved-voter.md)
+- [The mastership moved while nodes started](bugs/control-plane/mastership-moved-while-nodes-started.md)
 - [A metadata request ran again after its answer](bugs/control-plane/metadata-request-runs-again.md)
 - [Data nodes missed the stop of a follower that ended the quorum](bugs/control-plane/missed-stop-of-a-follower.md)
 - [Data nodes missed the stop of their master](bugs/control-plane/missed-stop-of-the-master.md)
@@ -286,6 +297,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [Existing sole copies got no witnesses at finalization](bugs/control-plane/no-witnesses-after-finalization.md)
 - [A cluster's only data node skipped its witnesses (R5, R109)](bugs/control-plane/only-data-node-skipped-its-witnesses.md)
 - [A partial publication stopped healthy shards (H1, R101)](bugs/control-plane/partial-publication-stopped-healthy-shards.md)
+- [A pause of a host evicted its running nodes](bugs/control-plane/pause-of-a-host-evicted-its-nodes.md)
 - [A connection reset logged a stack trace](bugs/control-plane/preamble-reset-logged.md)
 - [A master's disk looked old after a failed fsync and a later power loss](bugs/control-plane/raft-record-lost-after-a-failed-fsync.md)
 - [Without a master, a recovery target became a required copy (H3)](bugs/control-plane/recovery-target-was-required-without-a-master.md)
@@ -295,7 +307,9 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A master that could not join was elected (C17)](bugs/control-plane/refused-master-was-elected.md)
 - [A large relayed response exhausted a master's heap](bugs/control-plane/relay-out-of-heap.md)
 - [Replicas took the slots of primaries (C11)](bugs/control-plane/replicas-took-the-slots-of-primaries.md)
+- [Replies used a half-open connection](bugs/control-plane/replies-used-a-half-open-connection.md)
 - [Requests failed between two state leases](bugs/control-plane/requests-failed-between-two-leases.md)
+- [`forget` ignored the retained files of a node that had crashed again](bugs/control-plane/restart-dropped-retained-files.md)
 - [Data nodes halted beside restored masters](bugs/control-plane/restored-masters-halt-data-nodes.md)
 - [Two crashes with intact disks left files waiting for an operator](bugs/control-plane/retained-files-after-a-term-without-writes.md)
 - [A returning master waits for a voter that was replaced (open)](bugs/control-plane/returning-master-waits-for-a-replaced-voter.md)
@@ -307,6 +321,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A crash loop with processes of over 30 s prevented a rebuild](bugs/control-plane/slow-crash-loop-prevented-a-rebuild.md)
 - [A large message on a slow link was reported as lost](bugs/control-plane/slow-links.md)
 - [A slow mark gave up a healthy copy (R2, R21, R68)](bugs/control-plane/slow-mark-gave-up-a-healthy-copy.md)
+- [A slow network multiplied the lease requests](bugs/control-plane/slow-network-multiplied-the-lease-requests.md)
 - [A sole master missed that its disk was old](bugs/control-plane/sole-master-on-an-old-disk.md)
 - [A sole master waited for a witness whose disk had been replaced](bugs/control-plane/sole-master-waited-for-a-wiped-witness.md)
 - [Stale copies stayed on a full node forever (C5)](bugs/control-plane/stale-copies-stayed-on-a-full-node.md)
@@ -365,6 +380,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A job's matches had the limit of coordinated writes (UJ5)](bugs/jobs/matches-had-the-limit-of-writes.md)
 - [A fuzzy reindex omitted a document that moved within its shard (O5)](bugs/jobs/move-within-a-shard-was-not-reported.md)
 - [A reindex kept two copies of a document that was moved and then deleted](bugs/jobs/moved-and-deleted-document.md)
+- [A job followed the wall clock of its new owner](bugs/jobs/new-owner-followed-its-wall-clock.md)
 - [The result of filtered reindexes depends on their order (UJ4, open)](bugs/jobs/order-of-filtered-reindexes.md)
 - [A reindex from an outdated index restored an excluded document (R18)](bugs/jobs/outdated-copy-replaced-a-marker.md)
 - [A job got a 404 if its index was replaced during its plan](bugs/jobs/plan-across-a-deleted-index.md)
@@ -383,6 +399,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A reindex omits rerouted documents if its source is replaced between two slices](bugs/jobs/source-replaced-between-slices.md)
 - [A live reindex accepted differences that it did not know (UJ2)](bugs/jobs/swap-accepted-unknown-differences.md)
 - [A live reindex changed what a filtered alias selects (TO2)](bugs/jobs/swap-changed-what-a-filter-selects.md)
+- [A swap dropped `index.write.wait_for_active_shards`](bugs/jobs/swap-dropped-the-required-copies.md)
 - [A swap lifted a block, and a late cancellation reported success](bugs/jobs/swap-guards.md)
 - [The swap of a live reindex lost an acknowledged write block (O3)](bugs/jobs/swap-lost-a-write-block.md)
 - [A swap undid an acknowledged mapping change](bugs/jobs/swap-undid-a-mapping-change.md)
@@ -398,6 +415,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A cold node ran out of heap](bugs/operations/cold-node-out-of-heap.md)
 - [A connection without a socket was closed off its event loop](bugs/operations/connection-closed-off-its-loop.md)
 - [A deleted credential still changed the cluster state (TO1)](bugs/operations/deleted-credential-changed-the-state.md)
+- [Waiting steps of a deleted credential still took effect](bugs/operations/deleted-credential-created-an-index.md)
 - [A waiting write of a deleted credential got a 503 instead of a 401](bugs/operations/deleted-credential-during-a-lease-gap.md)
 - [Requests that passed their guards](bugs/operations/destructive-request-guards.md)
 - [The documented launcher command never joined the documented masters](bugs/operations/documented-launcher-command.md)
@@ -418,6 +436,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A deleted credential still acted](bugs/operations/outdated-authorization.md)
 - [Creating a credential revoked another](bugs/operations/replaced-credentials.md)
 - [Small gaps in roles and in escaping](bugs/operations/role-and-escaping-gaps.md)
+- [Sequence numbers counted the documents that a filtered alias excludes (S15)](bugs/operations/sequence-numbers-counted-excluded-documents.md)
 - [Small nodes ran the serial collector](bugs/operations/serial-collector.md)
 - [The slow-query log printed values](bugs/operations/slow-log-masking.md)
 - [The status page stayed green for 10 s if its node froze between two requests](bugs/operations/status-page-frozen-between-requests.md)
@@ -538,6 +557,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A field named `wrapper` was decoded as a query](bugs/search/field-named-wrapper.md)
 - [A credential on a filtered alias learned excluded values](bugs/search/filtered-alias-disclosure.md)
 - [A `terms` query on a long `flat_object` path exhausted the heap (L2, L9, L17)](bugs/search/flat-object-terms-exhausted-the-heap.md)
+- [One word of a synonym satisfied `operator: and`](bugs/search/flat-synonym-shared-positions-with-the-text.md)
 - [`format` was ignored on an unmapped field](bugs/search/format-of-an-unmapped-field.md)
 - [A hedge discarded a timely answer](bugs/search/hedge-discarded-a-timely-answer.md)
 - [A hedged opening leaked reader contexts (US1)](bugs/search/hedged-opening-leaked-reader-contexts.md)
@@ -558,6 +578,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [The wait for the state lease extended a write's timeout](bugs/search/lease-wait-extended-a-write-timeout.md)
 - [`lenient` turned a refusal into no hits (F13)](bugs/search/lenient-hid-refusals.md)
 - [`more_like_this` by ID failed on several indices](bugs/search/liked-document-in-several-indices.md)
+- [The listings of one percolation shared their dynamic types](bugs/search/listings-shared-their-dynamic-types.md)
 - [Scores changed without a write](bugs/search/live-statistics.md)
 - [A long locale tag or date format ended nodes (V103, V104)](bugs/search/long-locale-and-date-format.md)
 - [One failed lookup failed a whole multi-search](bugs/search/lookup-failed-a-whole-multi-search.md)
