@@ -61,6 +61,8 @@ That is 40% of the peak's share, because the machine had no more. The times are 
 | refused operations | 22,817 | 3,077 |
 
 The compact set was cheaper in all ten pairs, by 1.38 and 1.57 times in the two without steal time. The others understate the gain, since refused searches cost little. No answer was wrong, and no write was lost.
+A second run at 2,550 operations/s had under 2 cores stolen. Its pairs were 3.04 and 2.67, 3.35 and 2.55, 2.86 and 1.77, 2.23 and 1.98, 3.27 and 2.41, and 3.10 and 2.13: a gain of 1.13 to 1.62, with a median of 1.34.
+It refused 20,586 and 8,807 operations. Neither layout held the latency bound in either run, on cores that the compilers and the other layout's backlog filled.
 The idle work of 2,400 copies is in both columns, so the absolute times say nothing about the target.
 
 **A split** ran once on 8 cold nodes without replicas, on 4 saturated cores. It began about 30 s after the traffic, and had not ended 40 s later. All answers were right. A split on a cluster with idle cores has not been timed.
