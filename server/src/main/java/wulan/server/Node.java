@@ -66,7 +66,7 @@ public final class Node implements Closeable {
             options.sockets,
             haltAction);
     if (options.isMasterEligible() && !options.isTemporary()) {
-      DirectoryStamp.writeStamp(options.dataDirectory);
+      DirectoryStamp.writeStamp(options.dataDirectory, runtime.getIdentity().bootId());
     }
     if (options.ownsProcess) {
       HeapMonitor.startMonitor(runtime.getMemory().guard);

@@ -98,6 +98,34 @@ class MasterReductionTest {
   }
 
   @Test
+  void forceMasterRefusesARestoredDirectoryAfterAStartWithoutQuorum(@TempDir Path directory)
+      throws Exception {
+    try (TestCluster started = new TestCluster(directory, MASTER_COUNT + 1)) {
+      cluster = started;
+      addMasters();
+      stopMasters();
+      Path original = directory.resolve("original");
+      Files.move(cluster.getDataDirectory(2), original);
+      OperatorRecoveryTest.copyDirectory(original, cluster.getDataDirectory(2));
+
+      cluster.startNode(2);
+      cluster.stopNode(2);
+      assertThat(forceMaster(2)).isOne();
+
+      for (int index = 0; index < MASTER_COUNT; index++) {
+        cluster.startNode(index);
+      }
+      for (int index = 0; index < MASTER_COUNT; index++) {
+        int startedIndex = index;
+        TestCluster.waitUntil(
+            () -> cluster.sendRequest(startedIndex, "GET", "/_ready", null).status() == 200);
+      }
+      stopMasters();
+      assertThat(forceMaster(2)).isZero();
+    }
+  }
+
+  @Test
   @ExpectedToFail(
       value = "The last master has no quorum to record its clean shutdown.",
       withExceptions = AssertionError.class)

@@ -1,5 +1,6 @@
 package wulan.server.admin;
 
+import wulan.state.node.NodeInfo;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -71,7 +72,7 @@ final class ForceMasterCommand implements Callable<Integer> {
       if (dryRun) {
         return 0;
       }
-      checkStopOrder(StopOrder.classifyStop(state, nodeId));
+      checkStopOrder(state, nodeId);
       // Without a consent, a node that has applied a version which this master lacks refuses it.
       if (lossAccepted) {
         RollbackConsent.createConsent(state, System.currentTimeMillis(), firstTerm)
@@ -86,7 +87,9 @@ final class ForceMasterCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void checkStopOrder(StopOrder order) {
+  private void checkStopOrder(ClusterState state, NodeId nodeId) {
+    StopOrder order = StopOrder.classifyStop(state, nodeId);
+    NodeInfo master = state.getNode(nodeId);
     if (order == StopOrder.BEFORE_QUORUM && !otherMastersLost) {
       throw new IllegalArgumentException(
           "the other masters went on after this one had stopped, so it can lack acknowledged"
@@ -97,11 +100,11 @@ final class ForceMasterCommand implements Callable<Integer> {
           "this directory does not show that its master was the last of several to stop, so it can"
               + " lack acknowledged changes; nothing was changed. Start the masters, and stop the"
               + " others with SIGTERM first. If their disks are gone, pass --accept-data-loss");
-    } else if (!lossAccepted && !DirectoryStamp.isOriginal(path)) {
+    } else if (!lossAccepted && (master == null || !DirectoryStamp.isOriginal(path, master.identity().bootId()))) {
       throw new IllegalArgumentException(
           "this directory can be a copy or a restored backup, so the masters can have acknowledged"
-              + " later changes; nothing was changed. Start all masters, stop this one last, and"
-              + " repeat the command. If the other disks are gone, pass --accept-data-loss");
+              + " later changes; nothing was changed. Start all masters, wait until they have joined,"
+              + " stop this one last, and repeat the command. If the other disks are gone, pass --accept-data-loss");
     }
   }
 }
