@@ -438,6 +438,42 @@ class LiveReindexTest {
     assertThat(swapAlias(400, "redundant", "").toString()).contains("wait_for_active_shards");
   }
 
+  @ParameterizedTest
+  @CsvSource({"unassigned,3", "unreplicated,0"})
+  void refusesADestinationThatCannotHoldAllCopiesOfTheSource(String alias, int replicaCount) {
+    createIndices(alias, 1, "{'settings':{'number_of_replicas':%d}}".formatted(replicaCount));
+    cluster.sendExpecting(
+        200,
+        "PUT",
+        "/" + alias + "/_settings",
+        "{'number_of_replicas':1,'index.write.wait_for_active_shards':'all'}");
+
+    assertThat(swapAlias(400, alias, "").toString()).contains("wait_for_active_shards");
+    cluster.sendOk("DELETE", "/" + alias + "-2", null);
+  }
+
+  @Test
+  void delaysTheSwapUntilTheDestinationHasTheRequiredCopies() throws Exception {
+    createIndices("delayed", 1, "{'settings':{'number_of_replicas':1}}");
+    new ListingFeed(10).loadListings(cluster, "delayed");
+    cluster.sendExpecting(
+        200,
+        "PUT",
+        "/delayed/_settings",
+        "{'number_of_replicas':1,'index.write.wait_for_active_shards':'all'}");
+    String task = startPausedSwap(cluster, "delayed");
+    cluster.sendExpecting(200, "PUT", "/delayed-2/_settings", "{'number_of_replicas':3}");
+
+    cluster.sendOk("POST", "/_reindex/" + task + "/_rethrottle?requests_per_second=-1", null);
+    cluster.sendRequest("GET", "/_tasks/" + task + "?wait_for_completion=true&timeout=3s", null);
+    JsonNode write = cluster.sendRequest("PUT", "/delayed/_doc/new?timeout=5s", "{}").parseJson();
+    cluster.sendExpecting(200, "PUT", "/delayed-2/_settings", "{'number_of_replicas':1}");
+
+    assertThat(write.path("_index").asText()).as("%s", write).isEqualTo("delayed-1");
+    assertThat(waitForTask(task).path("alias_swapped").asBoolean()).isTrue();
+    cluster.sendExpecting(200, "PUT", "/delayed/_doc/new", "{}");
+  }
+
   @Test
   void leavesTheAliasAfterACancellation() throws Exception {
     createIndices("cancelled", 1, "{}");

@@ -118,7 +118,7 @@ final class SwapTransitions {
   void holdWrites(StateBuilder builder, Job job) {
     ClusterState state = builder.getState();
     IndexState source = IndexSwap.findIndex(state, job, Phase.FOLLOWED);
-    if (source != null && state.jobs().findUser(source.metadata().uuid()) == null) {
+    if (source != null && state.jobs().findUser(source.metadata().uuid()) == null && isDestinationWritable(state, job)) {
       changePhase(builder, source.metadata(), Phase.HELD);
     }
   }
@@ -139,6 +139,10 @@ final class SwapTransitions {
     }
     Job.Swap swap = requireNonNull(job.header().swap());
     IndexMetadata destination = addAliases(state, swap);
+    if (!isDestinationWritable(state, job)) {
+      liftHold(builder, job);
+      return;
+    }
     if (source.findMaxPrimaryTerm() >= requireNonNull(destination.swap()).minPrimaryTerm()) {
       throw WulanException.createIllegalArgument(
           "a primary term of [%s] has reached those of [%s]"
@@ -171,7 +175,15 @@ final class SwapTransitions {
     ClusterState state = builder.getState();
     addAliases(state, swap);
     IndexState source = requireIndex(state, swap.source());
-    IndexMetadata destination = requireIndex(state, swap.destination()).metadata();
+    IndexState destinationState = requireIndex(state, swap.destination());
+    IndexMetadata destination = destinationState.metadata();
+    int requiredCount = getInheritedCopyCount(source.metadata(), destination);
+    // A missing primary delays the job, as it delays any write.
+    if (requiredCount > 1
+        && destinationState.shards().stream()
+            .anyMatch(shard -> !shard.copies().isEmpty() && shard.copies().size() < requiredCount)) {
+      throw createCopyShortage(source.metadata(), destination, requiredCount);
+    }
     for (IndexMetadata index : List.of(source.metadata(), destination)) {
       if (index.swap() != null && !IndexSwap.hasPhase(index, Phase.REPLACED)) {
         throw WulanException.createIllegalArgument(
@@ -222,18 +234,49 @@ final class SwapTransitions {
   /** The writes through an alias keep their redundancy, unless the destination states its own. */
   private static IndexMetadata inheritRequiredCopies(
       IndexMetadata source, IndexMetadata destination) {
-    String key = IndexSettings.REQUIRED_COPY_COUNT.key();
-    String value = source.settings().getString(key);
-    if (value == null || destination.settings().getString(key) != null) {
+    if (!inheritsRequiredCopies(source, destination)) {
       return destination;
+    } else if (getRequiredCopyCount(source, source) > destination.replicaCount() + 1) {
+      throw createCopyShortage(source, destination, getRequiredCopyCount(source, source));
     }
-    IndexMetadata inherited =
-        destination.withSettings(destination.settings().withSetting(key, value));
-    IndexSettings.checkRequiredCopyCount(
-        inherited
-            .settings()
-            .withSetting(IndexSettings.REPLICA_COUNT.key(), inherited.replicaCount()));
-    return inherited;
+    String key = IndexSettings.REQUIRED_COPY_COUNT.key();
+    return destination.withSettings(
+        destination.settings().withSetting(key, requireNonNull(source.settings().getString(key))));
+  }
+
+  private static boolean inheritsRequiredCopies(IndexMetadata source, IndexMetadata destination) {
+    String key = IndexSettings.REQUIRED_COPY_COUNT.key();
+    return source.settings().getString(key) != null && destination.settings().getString(key) == null;
+  }
+
+  /** Returns the number of copies that the setting of {@code source} requires in {@code index}. */
+  private static int getRequiredCopyCount(IndexMetadata source, IndexMetadata index) {
+    return IndexSettings.REQUIRED_COPY_COUNT.getValue(source.settings()).orElse(index.replicaCount() + 1);
+  }
+
+  /** Returns 0 if {@code destination} inherits no required copies from {@code source}. */
+  private static int getInheritedCopyCount(IndexMetadata source, IndexMetadata destination) {
+    return inheritsRequiredCopies(source, destination) ? getRequiredCopyCount(source, destination) : 0;
+  }
+
+  /** Returns false while a shard of the destination lacks the copies that it would inherit. */
+  private static boolean isDestinationWritable(ClusterState state, Job job) {
+    Job.Swap swap = requireNonNull(job.header().swap());
+    IndexState source = state.getIndex(swap.source());
+    IndexState destination = state.getIndex(swap.destination());
+    if (source == null || destination == null) {
+      return true; // The swap reports the deleted index.
+    }
+    int requiredCount = getInheritedCopyCount(source.metadata(), destination.metadata());
+    return destination.shards().stream()
+        .allMatch(shard -> shard.listActiveCopies(state).size() >= requiredCount);
+  }
+
+  private static WulanException createCopyShortage(
+      IndexMetadata source, IndexMetadata destination, int requiredCount) {
+    return WulanException.createIllegalArgument(
+        "[%1$s] of [%2$s] requires %3$d assigned copies of each shard of [%4$s]; change its replicas, or set [%1$s] on it"
+            .formatted(IndexSettings.REQUIRED_COPY_COUNT.key(), source.name(), requiredCount, destination.name()));
   }
 
   private void checkFilter(Alias alias, IndexMetadata source, IndexMetadata destination) {
