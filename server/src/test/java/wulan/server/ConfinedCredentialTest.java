@@ -188,6 +188,7 @@ class ConfinedCredentialTest extends SecureClusterFixture {
     }
     String key = createCredential("seller", "{\"read\":[\"seller-1\"]}");
     String path = "/seller-1/_search";
+    String script = "{'source':'randomScore(1, params.name)','params':{'name':'_seq_no'}}";
 
     for (String template :
         List.of(
@@ -200,6 +201,9 @@ class ConfinedCredentialTest extends SecureClusterFixture {
             "{'query':{'query_string':{'query':'_seq_no:>2'}}}",
             "{'query':{'query_string':{'query':'\\\\u005fseq\\\\_no:3'}}}",
             "{'query':{'function_score':{'random_score':{'seed':1,'field':'_seq_no'}}}}",
+            "{'query':{'script_score':{'query':{'match_all':{}},'script':" + script + "}}}",
+            "{'query':{'function_score':{'script_score':{'script':" + script + "}}}}",
+            "{'rescore':{'query':{'rescore_query':{'script_score':{'query':{'match_all':{}},'script':" + script + "}}}}}",
             "{'aggs':{'top':{'top_hits':{'sort':'_doc'}}}}",
             "{'aggs':{'top':{'top_hits':{'seq_no_primary_term':true}}}}")) {
       String body = template.replace('\'', '"');
@@ -212,6 +216,9 @@ class ConfinedCredentialTest extends SecureClusterFixture {
     JsonNode page =
         sendRequest(key, "POST", path, "{\"sort\":\"_doc\",\"search_after\":[\"b\"]}").body();
     assertThat(page.findValuesAsText("_id")).containsExactly("c");
+
+    String promotion = "{'promote':{'query':{'match_all':{}},'sort':'_doc','positions':[0]}}";
+    assertThat(sendRequest(key, "POST", path, promotion.replace('\'', '"')).status()).isEqualTo(403);
 
     String cursorBody = "{\"size\":1,\"cursor\":\"%s\"}";
     List<String> ids = new ArrayList<>();

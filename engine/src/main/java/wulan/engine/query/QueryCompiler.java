@@ -47,6 +47,7 @@ public final class QueryCompiler {
   private @Nullable Set<Script> scripts;
   private @Nullable KnnScope knnScope;
   private @Nullable IndexSchema validatedSchema;
+  private boolean isConfined;
   private volatile boolean readClock;
 
   /**
@@ -69,6 +70,7 @@ public final class QueryCompiler {
     copy.patterns.addUsage(patterns);
     copy.knnScope = knnScope;
     copy.validatedSchema = validatedSchema;
+    copy.isConfined = isConfined;
     return copy;
   }
 
@@ -76,6 +78,16 @@ public final class QueryCompiler {
   public QueryCompiler setKnnScope(KnnScope scope) {
     knnScope = scope;
     return this;
+  }
+
+  /** Sets whether the client can read only the documents of a filtered alias. Call it first. */
+  public QueryCompiler setConfined(boolean newConfined) {
+    isConfined = newConfined;
+    return this;
+  }
+
+  boolean isConfined() {
+    return isConfined;
   }
 
   /**
@@ -103,7 +115,7 @@ public final class QueryCompiler {
       return null;
     }
     QueryCompiler compiler =
-        scope.aliasNowMillis() == nowMillis
+        scope.aliasNowMillis() == nowMillis && !isConfined
             ? this
             : new QueryCompiler(index, schema, scope.aliasNowMillis()).setKnnScope(scope);
     return compiler.compileQuery(scope.aliasFilter());

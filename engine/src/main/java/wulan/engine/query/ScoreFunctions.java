@@ -458,6 +458,11 @@ final class ScoreFunctions {
         return doc -> toUnitInterval(seed, hashes[doc] | 1);
       };
     }
+    // A script computes the name while it runs, so no check of the request can refuse it.
+    if (path.equals(MetaFields.SEQ_NO) && compilation.compiler.isConfined()) {
+      throw new WulanException(
+          403, "security_exception", "a credential of a filtered alias cannot read [_seq_no]");
+    }
     SchemaField field = path.equals(MetaFields.SEQ_NO) ? null : compilation.findLeafField(path);
     if (field != null
         && (PatternQueries.supportsPatterns(field) || field.getType() == FieldType.IP)
