@@ -3,7 +3,6 @@ package wulan.engine.percolate;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.lucene.index.LeafReaderContext;
@@ -50,14 +49,15 @@ public final class PercolationFetcher {
         continue;
       }
       List<JsonNode> documents = query.getRequest().documents();
-      Map<IndexSchema, Highlighter> highlighters = new HashMap<>();
+      // Only the last schema is retained, because each document can have its own.
+      IndexSchema lastSchema = null;
+      Highlighter highlighter = null;
       for (int slot : slots) {
-        Highlighter highlighter =
-            highlighters.computeIfAbsent(
-                percolated.getSchema(slot),
-                schema ->
-                    new Highlighter(
-                        highlight, saved.getQuery(), percolated.createCompiler(schema), null));
+        IndexSchema schema = percolated.getSchema(slot);
+        if (highlighter == null || schema != lastSchema) {
+          lastSchema = schema;
+          highlighter = new Highlighter(highlight, saved.getQuery(), percolated.createCompiler(schema), null);
+        }
         String prefix =
             (queries.size() == 1 ? "" : name + "_") + (documents.size() == 1 ? "" : slot + "_");
         addHighlights(highlighter.highlightFields(documents.get(slot)), prefix, budget, extras);

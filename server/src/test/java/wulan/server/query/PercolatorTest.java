@@ -275,6 +275,49 @@ class PercolatorTest {
         .isEqualTo(searchListings("scored", listings.formatted("", ""), "").at("/hits/hits"));
   }
 
+  /** The score shows that the saved search runs once, on an index of both listings. */
+  @Test
+  void searchesListingsWithDifferentFieldsOfOneTypeTogether() {
+    createIndex("shared", "'title':{'type':'text'}", "{'simple_query_string':{'query':'bike'}}");
+    String listings = "{'title':'bike','a':1},{'title':'red desk','%s':1}";
+
+    assertThat(searchListings("shared", listings.formatted("b"), "").at("/hits/hits"))
+        .hasSize(1)
+        .isEqualTo(searchListings("shared", listings.formatted("a"), "").at("/hits/hits"));
+  }
+
+  @Test
+  void matchesListingsWithSubsetsOfFieldsAsIfEachWereAlone() {
+    createIndex(
+        "subsets",
+        "'title':{'type':'text','analyzer':'english'},'attr':{'type':'object'}",
+        "{'query_string':{'query':'the AND bike'}}",
+        "{'query_string':{'query':'the AND bike','fields':['title','attr.a*']}}",
+        "{'query_string':{'query':'bike AND attr.b\\\\*:the'}}",
+        "{'query_string':{'query':'bike AND NOT 1','fields':['title','attr.*']}}",
+        "{'query_string':{'query':'red 1 -desk','fields':['attr.*']}}",
+        "{'simple_query_string':{'query':'1','fields':['attr.*'],'minimum_should_match':'100%'}}",
+        "{'multi_match':{'query':'red the','fields':['attr.*'],'type':'cross_fields','operator':'and'}}",
+        "{'exists':{'field':'attr.a1'}}",
+        "{'script':{'script':{'source':'doc.containsKey(params.name)','params':{'name':'attr.b2'}}}}");
+    Random random = new Random(1);
+    List<String> values = List.of("1", "1", "2", "1.5", "'red'", "'the'", "null", "{'c':1}");
+    List<ObjectNode> listings = new ArrayList<>();
+    Set<String> singlePairs = new TreeSet<>();
+    for (int slot = 0; slot < 120; slot++) {
+      String attributes =
+          List.of("a1", "a2", "b1", "b2").stream()
+              .filter(_ -> random.nextBoolean())
+              .map(name -> "'%s':%s".formatted(name, values.get(random.nextInt(values.size()))))
+              .collect(Collectors.joining(","));
+      String json = "{'title':'bike','attr':{%s}}".formatted(attributes);
+      listings.add((ObjectNode) Json.parseJson(json.replace('\'', '"').getBytes(UTF_8)));
+      singlePairs.addAll(findPairs("subsets", List.of(listings.getLast()), slot));
+    }
+
+    assertThat(findPairs("subsets", listings, 0)).containsExactlyElementsOf(singlePairs);
+  }
+
   private static JsonNode searchListings(String index, String listings, String options) {
     return cluster.sendExpecting(
         200,
