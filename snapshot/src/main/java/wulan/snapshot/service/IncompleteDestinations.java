@@ -38,7 +38,9 @@ final class IncompleteDestinations {
 
   /**
    * A job that has ended during the snapshot has left its record only on its source. The
-   * destination then had no alias at the start, and has the job's first primary term.
+   * destination has the job's first primary term, or a later one after a failover. An index with an
+   * alias can be the complete destination of a job that began just after that one, so it must have
+   * exactly that term in a shard.
    */
   boolean containsIndex(IndexMetadata metadata, List<ShardOutcome> shards) throws IOException {
     IndexSwap swap = metadata.swap();
@@ -46,14 +48,14 @@ final class IncompleteDestinations {
       return true;
     } else if (swap != null && swap.phase() == Phase.OPENING) {
       return swap.version() > entry.startVersion();
-    } else if (!metadata.aliases().isEmpty()
-        || shards.stream().allMatch(shard -> shard.lastTerm() <= MAX_TERM_DISTANCE)) {
+    } else if (shards.stream().allMatch(shard -> shard.lastTerm() <= MAX_TERM_DISTANCE)) {
       return false;
     }
+    long maxDistance = metadata.aliases().isEmpty() ? MAX_TERM_DISTANCE : 0;
     for (IndexSwap later : listLaterSwaps()) {
       for (ShardOutcome shard : shards) {
         long distance = shard.lastTerm() - later.minPrimaryTerm();
-        if (distance >= 0 && distance <= MAX_TERM_DISTANCE) {
+        if (distance >= 0 && distance <= maxDistance) {
           return true;
         }
       }

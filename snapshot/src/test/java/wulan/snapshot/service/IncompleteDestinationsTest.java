@@ -2,6 +2,10 @@ package wulan.snapshot.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.Test;
+import java.util.Map;
+import wulan.state.index.Alias;
 import java.io.IOException;
 import java.util.List;
 import java.util.TreeMap;
@@ -28,6 +32,7 @@ class IncompleteDestinationsTest {
     "FOLLOWED, FILLING, 40, 0, true",
     "REPLACED, OPENING, 51, 0, true",
     "REPLACED, OPENING, 50, 0, false",
+    "REPLACED, , 51, 0, true",
     "REPLACED, , 51, 2, true",
     "REPLACED, , 50, 2, false",
     "REPLACED, , 51, -1, false",
@@ -39,9 +44,32 @@ class IncompleteDestinationsTest {
     IndexMetadata source = createIndex(1, new IndexSwap(7, sourcePhase, swapVersion, FIRST_TERM));
     IndexMetadata destination =
         createIndex(2, phase == null ? null : new IndexSwap(7, phase, swapVersion, FIRST_TERM));
+    IncompleteDestinations destinations = createDestinations(source);
+
+    assertThat(destinations.containsIndex(destination, createShards(FIRST_TERM + termDistance)))
+        .isEqualTo(expected);
+    if (termDistance == 0 || !expected) {
+      assertThat(destinations.containsIndex(addAlias(destination), createShards(FIRST_TERM + termDistance)))
+          .isEqualTo(expected);
+    }
+    assertThat(destinations.containsIndex(source, createShards(1))).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Its term is also that of the complete destination of a job that began 1 ms later.",
+      withExceptions = AssertionError.class)
+  void recognizesAnAliasedDestinationAfterAFailover() throws IOException {
+    IncompleteDestinations destinations =
+        createDestinations(createIndex(1, new IndexSwap(7, Phase.REPLACED, 51, FIRST_TERM)));
+
+    assertThat(destinations.containsIndex(addAlias(createIndex(2, null)), createShards(FIRST_TERM + 1))).isTrue();
+  }
+
+  private static IncompleteDestinations createDestinations(IndexMetadata source) {
     List<SnapshotEntry.Index> indices =
         List.of(new SnapshotEntry.Index(source.uuid(), source.name(), 1, 0));
-    IncompleteDestinations destinations =
+    return
         new IncompleteDestinations(
             new SnapshotEntry(
                 1,
@@ -57,10 +85,10 @@ class IncompleteDestinationsTest {
                 null,
                 0),
             _ -> new IndexContent(source, List.of()));
+  }
 
-    assertThat(destinations.containsIndex(destination, createShards(FIRST_TERM + termDistance)))
-        .isEqualTo(expected);
-    assertThat(destinations.containsIndex(source, createShards(1))).isFalse();
+  private static IndexMetadata addAlias(IndexMetadata index) {
+    return index.withAliases(new TreeMap<>(Map.of("next", new Alias("next", null, null, null, null, null))));
   }
 
   private static List<ShardOutcome> createShards(long lastTerm) {

@@ -1,0 +1,14 @@
+# A snapshot of 0.4.0 restored a half-filled destination that had its own alias
+
+**Found by** an independent test of [the earlier fix](snapshot-of-a-half-filled-destination.md). The job swapped during the snapshot, and the restored alias `listings_next` served 20 of 300 documents.
+
+**Cause.** `IncompleteDestinations` assumed that a destination has no alias before its swap.
+
+**Fix.** An index with an alias is incomplete if a shard has exactly the first term of a swap that followed the snapshot's start.
+The tolerance for failovers does not apply to it: terms are wall-clock milliseconds, so it would omit the complete destination of a job that began within 100 ms.
+
+**Cost.** The restore of more indices reads the metadata of the whole snapshot once (not measured). A complete destination whose job began in the same millisecond as such a swap's needs its name and `partial`.
+
+**Still open.** An aliased destination all of whose shards failed over before the snapshot copied them is not recognized. The destination of a cancelled job is restored, and is as incomplete as the live one.
+
+**Test.** `IncompleteDestinationsTest.recognizesADestinationWhoseSwapFollowsTheStart`. `recognizesAnAliasedDestinationAfterAFailover` is expected to fail.
