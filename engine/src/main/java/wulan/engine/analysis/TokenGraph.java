@@ -111,11 +111,15 @@ public final class TokenGraph {
     ChainAnalyzer variant =
         analyzer instanceof ChainAnalyzer chain ? chain.findGraphVariant() : null;
     if (variant == null
-        || (isPhrase && indexAnalyzer instanceof ChainAnalyzer chain && chain.hasSynonyms())) {
+        || (isPhrase && hasSynonymFilter(indexAnalyzer))) {
       return null;
     }
     TokenGraph graph = readTokens(variant, indexAnalyzer, field, text, isPhrase);
     return graph.hasSynonyms && graph.hasLongTokens && graph.hasUnequalAlternatives ? graph : null;
+  }
+
+  public static boolean hasSynonymFilter(Analyzer analyzer) {
+    return analyzer instanceof ChainAnalyzer chain && chain.hasSynonyms();
   }
 
   /** Returns the tokens of {@code analyzer} as an index receives them, without placeholders. */

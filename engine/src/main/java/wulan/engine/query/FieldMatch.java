@@ -2,6 +2,7 @@ package wulan.engine.query;
 
 import static java.util.Objects.requireNonNull;
 
+import org.apache.lucene.search.MatchAllDocsQuery;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -69,7 +70,7 @@ class FieldMatch {
         lenient,
         () ->
             quoted
-                ? findPhraseQuery(analyzer, text, slop, type == MatchType.PHRASE_PREFIX)
+                ? findCompletePhraseQuery(analyzer, text, slop, type == MatchType.PHRASE_PREFIX)
                 : findBooleanQuery(analyzer, text, type == MatchType.BOOL_PREFIX));
   }
 
@@ -86,13 +87,10 @@ class FieldMatch {
     }
     IndexedText document = findIndexedText(graph, analyzer, text);
     Function<List<BytesRef>, Query> createPrefixes =
-        terms ->
-            combineQueries(
-                terms.stream().map(term -> createPrefixQuery(term, rewrite)).toList(),
-                Occur.SHOULD);
+        terms -> createPrefixesQuery(terms, rewrite);
     if (graph.hasUnequalAlternatives()
         && (options.requiresAllTerms() || options.minimumShouldMatch() != null)) {
-      return createGraphQuery(graph, document, false, createPrefixes);
+      return createGraphQuery(graph, document, false, createPrefixes, getOperator());
     }
     List<Query> clauses = createTextClauses(graph, document, createPrefixes);
     if (graph.hasUnequalAlternatives()) {
@@ -136,6 +134,41 @@ class FieldMatch {
       NavigableMap<Integer, List<BytesRef>> termsByPosition, int expansionCount) {
     compilation.countLeaf();
     return Phrases.createPhraseQuery(field, termsByPosition, 0, expansionCount);
+  }
+
+  /**
+   * With a {@code synonym} filter and synonyms in the index, a phrase has the further words of a
+   * synonym as alternatives of the text's next words. So its hits must also have each word.
+   */
+  private @Nullable Query findCompletePhraseQuery(
+      Analyzer analyzer, String text, int slop, boolean endsWithPrefix) {
+    Query phrase = findPhraseQuery(analyzer, text, slop, endsWithPrefix);
+    Analyzer indexAnalyzer = field.getIndexAnalyzer().analyzer();
+    TokenGraph graph =
+        phrase == null || !TokenGraph.hasSynonymFilter(indexAnalyzer)
+            ? null
+            : runAnalysis(
+                () -> TokenGraph.findSynonymGraph(analyzer, indexAnalyzer, field.getPath(), text, false));
+    if (phrase == null || graph == null || graph.getTermsByPosition().isEmpty()) {
+      return phrase;
+    }
+    Query words =
+        createGraphQuery(
+            graph,
+            findIndexedText(graph, analyzer, text),
+            false,
+            endsWithPrefix ? terms -> createPrefixesQuery(terms, null) : null,
+            Occur.MUST);
+    // Highlighters would mark the words of a filter outside the phrase, but skip a negation.
+    Query incomplete =
+        new BooleanQuery.Builder()
+            .add(new MatchAllDocsQuery(), Occur.FILTER)
+            .add(words, Occur.MUST_NOT)
+            .build();
+    // The disjunction hides these clauses from minimum_should_match.
+    return new DisjunctionMaxQuery(
+        List.of(new BooleanQuery.Builder().add(phrase, Occur.MUST).add(incomplete, Occur.MUST_NOT).build()),
+        0);
   }
 
   private @Nullable Query findPhraseQuery(
@@ -286,7 +319,7 @@ class FieldMatch {
           graph,
           document,
           synonymGraph == null && options.synonymPhrases() && field.getMapping().hasPositions(),
-          createPrefix);
+          createPrefix, getOperator());
     }
     List<Query> clauses = createTextClauses(graph, document, createPrefix);
     return isSingleClause(termsByPosition)
@@ -304,7 +337,7 @@ class FieldMatch {
       TokenGraph graph,
       @Nullable IndexedText document,
       boolean usesPhrases,
-      @Nullable Function<List<BytesRef>, Query> createPrefix) {
+      @Nullable Function<List<BytesRef>, Query> createPrefix, Occur operator) {
     List<List<TokenGraph.Path>> sections = graph.listSections();
     BooleanQuery.Builder builder = new BooleanQuery.Builder();
     for (int i = 0; i < sections.size(); i++) {
@@ -317,7 +350,7 @@ class FieldMatch {
         if (document != null) {
           clause = includeOwnText(clause, paths, document, usesPhrases, prefix);
         }
-        builder.add(clause, hasGap ? Occur.SHOULD : getOperator());
+        builder.add(clause, hasGap ? Occur.SHOULD : operator);
         compilation.minimumShouldMatch.addSynonymClause(clause);
         if (hasGap) {
           compilation.minimumShouldMatch.addStopWordClause(clause);
@@ -395,6 +428,11 @@ class FieldMatch {
     return terms.size() > 1
         ? createSynonymQuery(terms)
         : requireNonNull(createLeniently(lenient, () -> createTermQuery(terms.getFirst())));
+  }
+
+  private Query createPrefixesQuery(List<BytesRef> terms, @Nullable String rewrite) {
+    return combineQueries(
+        terms.stream().map(term -> createPrefixQuery(term, rewrite)).toList(), Occur.SHOULD);
   }
 
   private Query createPrefixQuery(BytesRef term, @Nullable String rewrite) {

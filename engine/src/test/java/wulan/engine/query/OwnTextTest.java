@@ -385,6 +385,23 @@ class OwnTextTest {
     }
   }
 
+  @Test
+  void requiresEachWordOfAPhraseWithAFlatIndexSynonym() throws IOException {
+    ObjectNode definition = createDefinition(List.of("flat"), List.of("flat"), "text");
+    definition
+        .withObject("/settings/analysis/filter/flat")
+        .putArray("synonyms")
+        .add("nyc, new york city, new york");
+    List<String> titles = List.of("nyc bike", "new york bike", "new york city", "nyc apartment");
+    try (LocalIndices indices = createIndices("flat", definition, titles)) {
+      for (String query : QUERIES.subList(0, 3)) {
+        assertThat(listIds(runSearch(indices, query.formatted("nyc bike"))))
+            .as(query)
+            .containsExactlyInAnyOrder("nyc bike", "new york bike");
+      }
+    }
+  }
+
   private static List<String> createRandomChain(Random random) {
     List<String> filters = new ArrayList<>(pickElements(random, OTHER_FILTERS, 3));
     filters.addAll(pickElements(random, SYNONYM_FILTERS, 2));
