@@ -37,7 +37,8 @@ public final class ScriptFailures {
             .toLowerCase(Locale.ROOT);
     String reason = Objects.requireNonNullElse(error.getMessage(), type);
     switch (error) {
-      case WulanException failure when !failure.getKind().isRequestError() || failure.getFailure().status() == 403 -> {
+      case WulanException failure
+          when !failure.getKind().isRequestError() || failure.getFailure().status() == 403 -> {
         return failure;
       }
       case UncheckedIOException failure -> {

@@ -203,7 +203,9 @@ class ConfinedCredentialTest extends SecureClusterFixture {
             "{'query':{'function_score':{'random_score':{'seed':1,'field':'_seq_no'}}}}",
             "{'query':{'script_score':{'query':{'match_all':{}},'script':" + script + "}}}",
             "{'query':{'function_score':{'script_score':{'script':" + script + "}}}}",
-            "{'rescore':{'query':{'rescore_query':{'script_score':{'query':{'match_all':{}},'script':" + script + "}}}}}",
+            "{'rescore':{'query':{'rescore_query':{'script_score':{'query':{'match_all':{}},'script':"
+                + script
+                + "}}}}}",
             "{'aggs':{'top':{'top_hits':{'sort':'_doc'}}}}",
             "{'aggs':{'top':{'top_hits':{'seq_no_primary_term':true}}}}")) {
       String body = template.replace('\'', '"');
@@ -218,7 +220,8 @@ class ConfinedCredentialTest extends SecureClusterFixture {
     assertThat(page.findValuesAsText("_id")).containsExactly("c");
 
     String promotion = "{'promote':{'query':{'match_all':{}},'sort':'_doc','positions':[0]}}";
-    assertThat(sendRequest(key, "POST", path, promotion.replace('\'', '"')).status()).isEqualTo(403);
+    assertThat(sendRequest(key, "POST", path, promotion.replace('\'', '"')).status())
+        .isEqualTo(403);
 
     String cursorBody = "{\"size\":1,\"cursor\":\"%s\"}";
     List<String> ids = new ArrayList<>();

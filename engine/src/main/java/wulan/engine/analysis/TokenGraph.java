@@ -110,8 +110,7 @@ public final class TokenGraph {
       Analyzer analyzer, Analyzer indexAnalyzer, String field, String text, boolean isPhrase) {
     ChainAnalyzer variant =
         analyzer instanceof ChainAnalyzer chain ? chain.findGraphVariant() : null;
-    if (variant == null
-        || (isPhrase && hasSynonymFilter(indexAnalyzer))) {
+    if (variant == null || (isPhrase && hasSynonymFilter(indexAnalyzer))) {
       return null;
     }
     TokenGraph graph = readTokens(variant, indexAnalyzer, field, text, isPhrase);

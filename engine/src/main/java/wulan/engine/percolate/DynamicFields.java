@@ -16,7 +16,8 @@ import wulan.state.mapping.FieldType;
 /** The fields that the writes of some documents would add to a mapping. */
 record DynamicFields(Map<String, Definition> definitionsByPath) {
   /** All but the name of a field on which the compilation of a clause depends. */
-  record Definition(FieldType type, Map<String, JsonNode> parameters, @Nullable String nestedPath) {}
+  record Definition(
+      FieldType type, Map<String, JsonNode> parameters, @Nullable String nestedPath) {}
 
   /** Returns the fields of {@code extended} that {@code indexSchema} lacks. */
   static DynamicFields collectFields(IndexSchema indexSchema, IndexSchema extended) {

@@ -2,10 +2,6 @@ package wulan.engine.percolate;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
-import wulan.api.query.MatchOptions;
-import wulan.state.mapping.FieldType;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -14,10 +10,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.lucene.document.Document;
 import org.apache.lucene.index.IndexableField;
 import org.jspecify.annotations.Nullable;
+import wulan.api.query.MatchOptions;
 import wulan.api.script.Script;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.index.Cancellation;
@@ -31,6 +30,7 @@ import wulan.runtime.WulanException;
 import wulan.runtime.codec.RecordTrees;
 import wulan.runtime.memory.TaskMemory;
 import wulan.runtime.regex.StepBudget;
+import wulan.state.mapping.FieldType;
 
 /**
  * The documents of one percolation. Each matches as with the schema that its own write would leave,
@@ -124,8 +124,8 @@ final class PercolatedDocuments {
         for (List<Integer> slots : slotsByFields.values()) {
           Cancellation.getCurrent().checkNow();
           IndexSchema ownSchema = getSchema(slots.getFirst());
-reserveSchema(ownSchema);
-created.add(createGroup(ownSchema, slots, blocks::get));
+          reserveSchema(ownSchema);
+          created.add(createGroup(ownSchema, slots, blocks::get));
         }
         exactGroups = created;
       }
@@ -194,7 +194,8 @@ created.add(createGroup(ownSchema, slots, blocks::get));
   }
 
   private static Group createGroup(
-      IndexSchema schema, List<Integer> slots, Function<Integer, List<Document>> getBlock) throws IOException {
+      IndexSchema schema, List<Integer> slots, Function<Integer, List<Document>> getBlock)
+      throws IOException {
     List<List<Document>> blocks = slots.stream().map(getBlock).toList();
     // Each source has passed the limit of steps of one write, so they do not share the query's.
     return new Group(
@@ -248,7 +249,8 @@ created.add(createGroup(ownSchema, slots, blocks::get));
   /** Returns signatures that outdate each saved search which any dynamic field can affect. */
   MappingSignatures getSignatures() {
     return MappingSignatures.getSignatures(
-        groups.stream().map(merged -> merged.schema)
+        groups.stream()
+            .map(merged -> merged.schema)
             .filter(schema -> schema != indexSchema)
             .findFirst()
             .orElse(indexSchema));

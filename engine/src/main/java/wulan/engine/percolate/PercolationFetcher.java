@@ -56,7 +56,8 @@ public final class PercolationFetcher {
         IndexSchema schema = percolated.getSchema(slot);
         if (highlighter == null || schema != lastSchema) {
           lastSchema = schema;
-          highlighter = new Highlighter(highlight, saved.getQuery(), percolated.createCompiler(schema), null);
+          highlighter =
+              new Highlighter(highlight, saved.getQuery(), percolated.createCompiler(schema), null);
         }
         String prefix =
             (queries.size() == 1 ? "" : name + "_") + (documents.size() == 1 ? "" : slot + "_");

@@ -2,7 +2,6 @@ package wulan.engine.query;
 
 import static java.util.Objects.requireNonNull;
 
-import org.apache.lucene.search.MatchAllDocsQuery;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -14,7 +13,10 @@ import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.BoostQuery;
 import org.apache.lucene.search.DisjunctionMaxQuery;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.Query;
+import org.apache.lucene.search.QueryVisitor;
 import org.apache.lucene.search.SynonymQuery;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
@@ -86,8 +88,7 @@ class FieldMatch {
       return null;
     }
     IndexedText document = findIndexedText(graph, analyzer, text);
-    Function<List<BytesRef>, Query> createPrefixes =
-        terms -> createPrefixesQuery(terms, rewrite);
+    Function<List<BytesRef>, Query> createPrefixes = terms -> createPrefixesQuery(terms, rewrite);
     if (graph.hasUnequalAlternatives()
         && (options.requiresAllTerms() || options.minimumShouldMatch() != null)) {
       return createGraphQuery(graph, document, false, createPrefixes, getOperator());
@@ -137,18 +138,42 @@ class FieldMatch {
   }
 
   /**
-   * With a {@code synonym} filter and synonyms in the index, a phrase has the further words of a
-   * synonym as alternatives of the text's next words. So its hits must also have each word.
+   * A {@code synonym} filter makes the further words of a synonym alternatives of the text's next
+   * words. A phrase keeps those positions if the index has synonyms too, or if the paths of a graph
+   * exceed the clause limit. Its hits must then also have each word.
    */
   private @Nullable Query findCompletePhraseQuery(
       Analyzer analyzer, String text, int slop, boolean endsWithPrefix) {
-    Query phrase = findPhraseQuery(analyzer, text, slop, endsWithPrefix);
+    if (endsWithPrefix && field.getType() != FieldType.TEXT) {
+      throw WulanException.createIllegalArgument(
+          "Can only use phrase prefix queries on text fields - not on ["
+              + field.getPath()
+              + "] which is of type ["
+              + field.getMapping().getTypeName()
+              + "]");
+    }
+    TokenGraph synonymGraph = findSynonymGraph(analyzer, text, true);
+    if (synonymGraph != null) {
+      try {
+        Query paths = findPhraseQuery(synonymGraph, analyzer, text, slop, endsWithPrefix);
+        if (paths != null) {
+          checkLeafCount(paths);
+        }
+        return paths;
+      } catch (IndexSearcher.TooManyClauses _) {
+        // The shared positions need no clause for each path.
+      }
+    }
+    Query phrase =
+        findPhraseQuery(analyzeText(analyzer, text, true), analyzer, text, slop, endsWithPrefix);
     Analyzer indexAnalyzer = field.getIndexAnalyzer().analyzer();
     TokenGraph graph =
-        phrase == null || !TokenGraph.hasSynonymFilter(indexAnalyzer)
+        synonymGraph == null && !TokenGraph.hasSynonymFilter(indexAnalyzer)
             ? null
             : runAnalysis(
-                () -> TokenGraph.findSynonymGraph(analyzer, indexAnalyzer, field.getPath(), text, false));
+                () ->
+                    TokenGraph.findSynonymGraph(
+                        analyzer, indexAnalyzer, field.getPath(), text, false));
     if (phrase == null || graph == null || graph.getTermsByPosition().isEmpty()) {
       return phrase;
     }
@@ -163,26 +188,40 @@ class FieldMatch {
     Query incomplete =
         new BooleanQuery.Builder()
             .add(new MatchAllDocsQuery(), Occur.FILTER)
-            .add(words, Occur.MUST_NOT)
+            .add(
+                requireNonNull(compilation.minimumShouldMatch.applyToText(words, null)),
+                Occur.MUST_NOT)
             .build();
     // The disjunction hides these clauses from minimum_should_match.
     return new DisjunctionMaxQuery(
-        List.of(new BooleanQuery.Builder().add(phrase, Occur.MUST).add(incomplete, Occur.MUST_NOT).build()),
+        List.of(
+            new BooleanQuery.Builder()
+                .add(phrase, Occur.MUST)
+                .add(incomplete, Occur.MUST_NOT)
+                .build()),
         0);
   }
 
+  /** Throws now if the searcher would refuse the nested clauses of {@code query} later. */
+  private static void checkLeafCount(Query query) {
+    query.visit(
+        new QueryVisitor() {
+          private int leafCount;
+
+          @Override
+          public void consumeTerms(Query leaf, Term... terms) {
+            visitLeaf(leaf);
+          }
+
+          @Override
+          public void visitLeaf(Query leaf) {
+            TokenGraph.checkClauseCount(++leafCount);
+          }
+        });
+  }
+
   private @Nullable Query findPhraseQuery(
-      Analyzer analyzer, String text, int slop, boolean endsWithPrefix) {
-    if (endsWithPrefix && field.getType() != FieldType.TEXT) {
-      throw WulanException.createIllegalArgument(
-          "Can only use phrase prefix queries on text fields - not on ["
-              + field.getPath()
-              + "] which is of type ["
-              + field.getMapping().getTypeName()
-              + "]");
-    }
-    TokenGraph synonymGraph = findSynonymGraph(analyzer, text, true);
-    TokenGraph graph = synonymGraph == null ? analyzeText(analyzer, text, true) : synonymGraph;
+      TokenGraph graph, Analyzer analyzer, String text, int slop, boolean endsWithPrefix) {
     NavigableMap<Integer, List<BytesRef>> termsByPosition = graph.getTermsByPosition();
     if (termsByPosition.isEmpty()) {
       return null;
@@ -319,7 +358,8 @@ class FieldMatch {
           graph,
           document,
           synonymGraph == null && options.synonymPhrases() && field.getMapping().hasPositions(),
-          createPrefix, getOperator());
+          createPrefix,
+          getOperator());
     }
     List<Query> clauses = createTextClauses(graph, document, createPrefix);
     return isSingleClause(termsByPosition)
@@ -337,7 +377,8 @@ class FieldMatch {
       TokenGraph graph,
       @Nullable IndexedText document,
       boolean usesPhrases,
-      @Nullable Function<List<BytesRef>, Query> createPrefix, Occur operator) {
+      @Nullable Function<List<BytesRef>, Query> createPrefix,
+      Occur operator) {
     List<List<TokenGraph.Path>> sections = graph.listSections();
     BooleanQuery.Builder builder = new BooleanQuery.Builder();
     for (int i = 0; i < sections.size(); i++) {

@@ -22,7 +22,8 @@ record CompiledQueries(
     SearchBody body = request.body();
     QueryCompiler compiler =
         new QueryCompiler(shard.index(), schemas.getSchema(shard.index()), request.nowMillis())
-            .setKnnScope(KnnExecutor.createScope(request, shard)).setConfined(body.isConfined());
+            .setKnnScope(KnnExecutor.createScope(request, shard))
+            .setConfined(body.isConfined());
     return new CompiledQueries(
         compiler,
         compiler.compileAliasFilter(),

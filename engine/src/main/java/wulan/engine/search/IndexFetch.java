@@ -43,7 +43,8 @@ final class IndexFetch {
     schema = schemas.getSchema(shard.index());
     QueryCompiler compiler =
         new QueryCompiler(shard.index(), schema, job.nowMillis())
-            .setKnnScope(KnnExecutor.createScope(job, shard)).setConfined(body.isConfined());
+            .setKnnScope(KnnExecutor.createScope(job, shard))
+            .setConfined(body.isConfined());
     this.job = job;
     this.fetcher =
         new HitFetcher(new HitRanker(body.hits(), compiler), body.query(), compiler, null);

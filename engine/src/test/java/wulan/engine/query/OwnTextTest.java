@@ -402,6 +402,20 @@ class OwnTextTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "branches, graph flat branches, sofa phone lamp",
+    "long keyword_repeat, graph flat long keyword_repeat, in usb c"
+  })
+  void answersAPhraseWhoseSynonymGraphExceedsTheClauseLimit(
+      String indexFilters, String searchFilters, String text) throws IOException {
+    ObjectNode definition =
+        createDefinition(splitWords(indexFilters), splitWords(searchFilters), "text");
+    try (LocalIndices indices = createIndices("paths", definition, List.of(text, "red"))) {
+      assertThat(listIds(runSearch(indices, QUERIES.get(1).formatted(text)))).containsExactly(text);
+    }
+  }
+
   private static List<String> createRandomChain(Random random) {
     List<String> filters = new ArrayList<>(pickElements(random, OTHER_FILTERS, 3));
     filters.addAll(pickElements(random, SYNONYM_FILTERS, 2));

@@ -118,7 +118,9 @@ final class SwapTransitions {
   void holdWrites(StateBuilder builder, Job job) {
     ClusterState state = builder.getState();
     IndexState source = IndexSwap.findIndex(state, job, Phase.FOLLOWED);
-    if (source != null && state.jobs().findUser(source.metadata().uuid()) == null && isDestinationWritable(state, job)) {
+    if (source != null
+        && state.jobs().findUser(source.metadata().uuid()) == null
+        && isDestinationWritable(state, job)) {
       changePhase(builder, source.metadata(), Phase.HELD);
     }
   }
@@ -181,7 +183,8 @@ final class SwapTransitions {
     // A missing primary delays the job, as it delays any write.
     if (requiredCount > 1
         && destinationState.shards().stream()
-            .anyMatch(shard -> !shard.copies().isEmpty() && shard.copies().size() < requiredCount)) {
+            .anyMatch(
+                shard -> !shard.copies().isEmpty() && shard.copies().size() < requiredCount)) {
       throw createCopyShortage(source.metadata(), destination, requiredCount);
     }
     for (IndexMetadata index : List.of(source.metadata(), destination)) {
@@ -246,17 +249,22 @@ final class SwapTransitions {
 
   private static boolean inheritsRequiredCopies(IndexMetadata source, IndexMetadata destination) {
     String key = IndexSettings.REQUIRED_COPY_COUNT.key();
-    return source.settings().getString(key) != null && destination.settings().getString(key) == null;
+    return source.settings().getString(key) != null
+        && destination.settings().getString(key) == null;
   }
 
   /** Returns the number of copies that the setting of {@code source} requires in {@code index}. */
   private static int getRequiredCopyCount(IndexMetadata source, IndexMetadata index) {
-    return IndexSettings.REQUIRED_COPY_COUNT.getValue(source.settings()).orElse(index.replicaCount() + 1);
+    return IndexSettings.REQUIRED_COPY_COUNT
+        .getValue(source.settings())
+        .orElse(index.replicaCount() + 1);
   }
 
   /** Returns 0 if {@code destination} inherits no required copies from {@code source}. */
   private static int getInheritedCopyCount(IndexMetadata source, IndexMetadata destination) {
-    return inheritsRequiredCopies(source, destination) ? getRequiredCopyCount(source, destination) : 0;
+    return inheritsRequiredCopies(source, destination)
+        ? getRequiredCopyCount(source, destination)
+        : 0;
   }
 
   /** Returns false while a shard of the destination lacks the copies that it would inherit. */
@@ -276,7 +284,11 @@ final class SwapTransitions {
       IndexMetadata source, IndexMetadata destination, int requiredCount) {
     return WulanException.createIllegalArgument(
         "[%1$s] of [%2$s] requires %3$d assigned copies of each shard of [%4$s]; change its replicas, or set [%1$s] on it"
-            .formatted(IndexSettings.REQUIRED_COPY_COUNT.key(), source.name(), requiredCount, destination.name()));
+            .formatted(
+                IndexSettings.REQUIRED_COPY_COUNT.key(),
+                source.name(),
+                requiredCount,
+                destination.name()));
   }
 
   private void checkFilter(Alias alias, IndexMetadata source, IndexMetadata destination) {

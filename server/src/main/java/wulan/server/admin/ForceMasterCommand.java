@@ -1,6 +1,5 @@
 package wulan.server.admin;
 
-import wulan.state.node.NodeInfo;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -13,6 +12,7 @@ import wulan.runtime.NodeId;
 import wulan.server.runtime.DataDirectory;
 import wulan.server.runtime.DirectoryStamp;
 import wulan.state.ClusterState;
+import wulan.state.node.NodeInfo;
 
 /**
  * Reduces the masters to one, or recovers a cluster whose majority of master disks is destroyed.
@@ -100,7 +100,8 @@ final class ForceMasterCommand implements Callable<Integer> {
           "this directory does not show that its master was the last of several to stop, so it can"
               + " lack acknowledged changes; nothing was changed. Start the masters, and stop the"
               + " others with SIGTERM first. If their disks are gone, pass --accept-data-loss");
-    } else if (!lossAccepted && (master == null || !DirectoryStamp.isOriginal(path, master.identity().bootId()))) {
+    } else if (!lossAccepted
+        && (master == null || !DirectoryStamp.isOriginal(path, master.identity().bootId()))) {
       throw new IllegalArgumentException(
           "this directory can be a copy or a restored backup, so the masters can have acknowledged"
               + " later changes; nothing was changed. Start all masters, wait until they have joined,"

@@ -298,7 +298,7 @@ class PercolatorTest {
         "{'query_string':{'query':'red 1 -desk','fields':['attr.*']}}",
         "{'simple_query_string':{'query':'1','fields':['attr.*'],'minimum_should_match':'100%'}}",
         "{'multi_match':{'query':'red the','fields':['attr.*'],'type':'cross_fields','operator':'and'}}",
-        "{'exists':{'field':'attr.a1'}}",
+        "{'exists':{'field':'attr.a*'}}",
         "{'script':{'script':{'source':'doc.containsKey(params.name)','params':{'name':'attr.b2'}}}}");
     Random random = new Random(1);
     List<String> values = List.of("1", "1", "2", "1.5", "'red'", "'the'", "null", "{'c':1}");

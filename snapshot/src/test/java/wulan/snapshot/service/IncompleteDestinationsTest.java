@@ -2,20 +2,20 @@ package wulan.snapshot.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.api.Test;
-import java.util.Map;
-import wulan.state.index.Alias;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
 import wulan.snapshot.repository.RepositoryFormat.IndexContent;
 import wulan.snapshot.repository.SnapshotEntry;
 import wulan.state.backup.ShardOutcome;
+import wulan.state.index.Alias;
 import wulan.state.index.IndexMetadata;
 import wulan.state.job.IndexSwap;
 import wulan.state.job.IndexSwap.Phase;
@@ -49,7 +49,9 @@ class IncompleteDestinationsTest {
     assertThat(destinations.containsIndex(destination, createShards(FIRST_TERM + termDistance)))
         .isEqualTo(expected);
     if (termDistance == 0 || !expected) {
-      assertThat(destinations.containsIndex(addAlias(destination), createShards(FIRST_TERM + termDistance)))
+      assertThat(
+              destinations.containsIndex(
+                  addAlias(destination), createShards(FIRST_TERM + termDistance)))
           .isEqualTo(expected);
     }
     assertThat(destinations.containsIndex(source, createShards(1))).isFalse();
@@ -63,32 +65,35 @@ class IncompleteDestinationsTest {
     IncompleteDestinations destinations =
         createDestinations(createIndex(1, new IndexSwap(7, Phase.REPLACED, 51, FIRST_TERM)));
 
-    assertThat(destinations.containsIndex(addAlias(createIndex(2, null)), createShards(FIRST_TERM + 1))).isTrue();
+    assertThat(
+            destinations.containsIndex(
+                addAlias(createIndex(2, null)), createShards(FIRST_TERM + 1)))
+        .isTrue();
   }
 
   private static IncompleteDestinations createDestinations(IndexMetadata source) {
     List<SnapshotEntry.Index> indices =
         List.of(new SnapshotEntry.Index(source.uuid(), source.name(), 1, 0));
-    return
-        new IncompleteDestinations(
-            new SnapshotEntry(
-                1,
-                1,
-                "during",
-                1,
-                START_VERSION,
-                0,
-                null,
-                false,
-                Json.createObject(),
-                indices,
-                null,
-                0),
-            _ -> new IndexContent(source, List.of()));
+    return new IncompleteDestinations(
+        new SnapshotEntry(
+            1,
+            1,
+            "during",
+            1,
+            START_VERSION,
+            0,
+            null,
+            false,
+            Json.createObject(),
+            indices,
+            null,
+            0),
+        _ -> new IndexContent(source, List.of()));
   }
 
   private static IndexMetadata addAlias(IndexMetadata index) {
-    return index.withAliases(new TreeMap<>(Map.of("next", new Alias("next", null, null, null, null, null))));
+    return index.withAliases(
+        new TreeMap<>(Map.of("next", new Alias("next", null, null, null, null, null))));
   }
 
   private static List<ShardOutcome> createShards(long lastTerm) {
