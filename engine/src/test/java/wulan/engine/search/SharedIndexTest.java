@@ -343,8 +343,8 @@ class SharedIndexTest {
   void repeatsTheDeletionsDuringAMergeBesideASegmentWithoutALiveDocument() throws IOException {
     openGroup(Long.MAX_VALUE);
     searchUntilServed(SHARD_COUNT);
-    // The last flush takes this file along, and the one before it does not.
-    flushDocuments("kept", 2 * TAIL_DOC_COUNT);
+    // At a FLUSH_SIZE_RATIO of 3, the last flush merges this file, and the one before it does not.
+    flushDocuments("kept", 3 * TAIL_DOC_COUNT + 10);
     flushDocuments("replaced", TAIL_DOC_COUNT);
     assertThat(provider.getSharedIndexes().computeStats().segmentCount()).isEqualTo(3);
 
@@ -358,7 +358,7 @@ class SharedIndexTest {
 
     assertThat(provider.getSharedIndexes().computeStats().lastFailure()).isNull();
     assertThat(searchShared("{\"size\":500,\"query\":{\"match\":{\"title\":\"sofa\"}}}"))
-        .hasSize(3 * TAIL_DOC_COUNT + 8);
+        .hasSize(4 * TAIL_DOC_COUNT + 18);
   }
 
   /** Writes the IDs from {@code idPrefix + 0} on to shard 0, and publishes them in one refresh. */
@@ -369,6 +369,7 @@ class SharedIndexTest {
     group.getStore(0).refreshReader();
   }
 
+  /** The flush must add a file: one that replaces another can have the same padded size. */
   private void flushDocuments(String idPrefix, int docCount) throws IOException {
     long fileBytes = provider.getSharedIndexes().computeStats().fileBytes();
     writeDocuments(idPrefix, docCount);
