@@ -5,6 +5,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import wulan.runtime.Failure;
+import wulan.runtime.FailureKind;
 import wulan.runtime.WulanException;
 import wulan.script.library.ThrownException;
 import wulan.script.syntax.CompileException;
@@ -38,7 +39,8 @@ public final class ScriptFailures {
     String reason = Objects.requireNonNullElse(error.getMessage(), type);
     switch (error) {
       case WulanException failure
-          when !failure.getKind().isRequestError() || failure.getFailure().status() == 403 -> {
+          when !failure.getKind().isRequestError()
+              || failure.getKind() == FailureKind.FORBIDDEN -> {
         return failure;
       }
       case UncheckedIOException failure -> {
