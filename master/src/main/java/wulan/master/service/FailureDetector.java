@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.master.protocol.Heartbeat;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeIdentity;
+import wulan.runtime.codec.Feature;
 import wulan.runtime.network.Network;
 import wulan.runtime.network.NodeAddress;
 import wulan.state.ClusterState;
@@ -234,9 +235,11 @@ final class FailureDetector {
                 && !renewals.isRenewing(node.identity())
                 && (missesReplies.test(node)
                     || earlyMarks.isSilent(node, latenessTicks.applyAsDouble(node)));
-    unsuspectedNodes.stream()
-        .filter(this::hasStalledConnection)
-        .forEach(node -> renewals.queryProcess(node.identity()));
+    if (Feature.RENEWAL_QUERIES.isEnabled(state.formatVersion())) {
+      unsuspectedNodes.stream()
+          .filter(this::hasStalledConnection)
+          .forEach(node -> renewals.queryProcess(node.identity()));
+    }
     for (NodeInfo node : earlyMarks.selectNodes(state, unsuspectedNodes, overdue, tick)) {
       suspectNode(
           node,

@@ -46,6 +46,9 @@ public enum Feature {
 
   /** An index states that no live reindex has given it a record of format version 3. */
   STAMPED_INDICES(5),
+
+  /** The elected master can ask a silent node when it last renewed its lease. */
+  RENEWAL_QUERIES(5),
   ;
 
   private final int firstVersion;
