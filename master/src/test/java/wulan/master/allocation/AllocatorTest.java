@@ -57,6 +57,19 @@ class AllocatorTest {
     for (int i = 0; i < 12; i++) {
       master.createIndex("index-" + i, shardCount, replicaCount);
     }
+    assertEvenPlacement(zoneCount, replicaCount);
+  }
+
+  @Test
+  void placesNewGridsEvenlyAcrossNodesAndZones() {
+    master.addNodes(40, 3);
+    for (int i = 0; i < 12; i++) {
+      master.createGridIndex("index-" + i);
+    }
+    assertEvenPlacement(3, 1);
+  }
+
+  private void assertEvenPlacement(int zoneCount, int replicaCount) {
     ClusterState state = master.getState();
     assertThat(isComplete(state)).isTrue();
     var copyCounts = summarizeCopyCounts(state);

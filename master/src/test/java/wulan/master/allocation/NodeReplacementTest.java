@@ -37,13 +37,10 @@ class NodeReplacementTest {
 
     master.setOnline(lostNodes, false);
     int elapsedSeconds = 0;
-    int startedCount;
     do {
-      // The gathering can start in the batch that ends the rebuild.
-      startedCount = master.recoveryCount;
       traffic.runSeconds(master, 1);
     } while (++elapsedSeconds < 300 && !hasTwoActiveCopies(master.getState()));
-    assertThat((double) startedCount)
+    assertThat((double) master.recoveryCount)
         .as("recoveries until every shard has all copies again")
         .isBetween((double) lostCount, 1.2 * lostCount);
     traffic.runSeconds(master, 300 - elapsedSeconds);
