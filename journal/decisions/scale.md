@@ -184,3 +184,29 @@ The **run on 400 nodes** then asks:
 5. Does the loss of a node, a machine, or a zone with the master stay local and within its time, and does a power loss lose a write?
 
 A **second rehearsal** of the same size asks whether the compact groups, the request batches and the build after a load also gain on machines with a tunnel, where batches could collide, and whether the default interval is the right one there.
+
+### The runs of 0.5.0
+
+The three clusters took 306 core-hours. The first rehearsal ran the code before the speed work. It answered its questions: without a fault, the only failures besides 429s were clients' timeouts at a starved coordinator, and three running nodes were evicted for stopped lease requests.
+It also showed that slow marks moved 1,530 copies in the midst of an overload, and that a third of the search time went to the shards' own indexes.
+
+The second rehearsal ran the old code by my mistake, because the new build had not finished. That gave a comparison on the same ten machines, once each:
+
+| 80 nodes | before the speed work | 37b211a2, with batches of 30 ms |
+|---|---|---|
+| first minute at 4,000/s: refusals; search p50 / p99, ms | 13,073; 315 / 4,686 | 1,538; 15 / 2,056 |
+| 17,000/s, 45 to 90 s after the step: refusals; search and write p99, ms | 20,551; 1,950 and 897 | 0; 151 and 177 |
+| the same: JVM ms an operation; nodes asked | 2.70; 11.4 | 2.09; 3.5 |
+| later, warm: JVM ms an operation; cores with the tunnel | 2.46; 56 | 1.72 to 1.77; 38 to 40 |
+| the same: search and write p99; three pings, ms | 424 and 247; 65 | 97 to 99 and 133 to 143; 50 to 57 |
+
+**On 400 nodes, my first five generators failed.** Each machine's tunnel is one thread, which took 0.8 cores at 17,000 operations/s. When its host stole time, the generator opened more connections, and fell behind by minutes. That happened to three of the five.
+The two others measured p99s of 171 and 246 ms at about 68,000 operations/s. I replaced them by fifteen machines, and loaded the indices again. The listings of four of the five were read back before that, and were right.
+
+| question | answer |
+|---|---|
+| 3 | 1.85 ms and 228 cores, against 2.4 and 282. The p99s are 2.0 and 2.2 times that of three pings. See [the table](where-the-time-goes.md#the-speed-work-of-050-6a87810d). |
+| 4 | First traffic had 1,759 refusals in 30 s, against 51,000 in 70 s. A restart under half of the peak was still refused for 100 s. |
+| 5 | No shard was red, and no write was lost. The slowest writes took 0.4, 2.4 and 3.9 s; the last was 14 s before. |
+
+Batches of 30 ms, none and 10 ms took 1.90, 1.97 and 1.77 ms an operation, in one window of 20 s each. Copies moved during the first two, so that does not resolve the interval.

@@ -48,10 +48,10 @@ Of 1,000 retransmissions a second at 30,000/s, all were spurious: the tunnel del
 
 Four generators checked 16.6 million operations and read back 6.5 million listings, all right. The other two ran out of file descriptors, which made their connection pools mix up 33 responses, and never finished.
 
-## The released code (87bcc472)
+## Release 0.4.0 (87bcc472)
 
 The method is the same, on other machines, with 72 million listings (3.6% of the real site) and twelve generators. The data was on a loop device that can lose unsynced writes, which is smaller and made an fsync slower.
-So the two tables are not a controlled comparison; [the alternating run](exact-covers.md#result) is. [Scale](../../docs/measurements/scale.md) has the fault rows. *Ready* means that clients followed `/_ready`.
+So the two tables are not a controlled comparison; [the alternating run](exact-covers.md#result) is. [Another entry](../measurements/full-count-of-0.4.0.md) has the fault rows. *Ready* means that clients followed `/_ready`.
 
 | phase | took | limit | 50%, 90%, last; or search and write latency | cores: JVMs, other, disk wait, stolen, idle; runnable | why the last were last |
 |---|---|---|---|---|---|
@@ -81,3 +81,38 @@ An fsync took 3.4 ms, a replica's confirmation 47 ms, and collections paused a n
 - **Slow marks cost redundancy.** They take a copy out of sync until its rebuild, and both of the small faults hit a shard that had no other active copy. I traced one: its copy had been removed 5 s before the fault.
 - **The zone's failover was slower than in the previous round,** 14 s against about 3.8 s. I did not find out whether the code or the machine caused that. The new master had 2.6 of its 4 cores busy and 0.6 stolen, and also answered my four health requests a second.
   `bin/simulate scale` shows no difference between the two commits: the same fault takes 1.80 and 1.75 virtual seconds, and 1.01 and 0.93 s of the masters' CPU time. That scenario has no slow hosts, whose rules did change.
+
+## The speed work of 0.5.0 (6a87810d)
+
+The method and the data are those of 0.4.0, on other machines, with one replica of every index. [Scale](../../docs/measurements/scale.md) has the fault rows. The first three rows and the rest are from two loads of the same processes; [the runs](scale.md#the-runs-of-050) say why.
+
+| phase | took | limit | 50%, 90%, last; or search and write latency | cores: JVMs, other, disk wait, stolen, idle; runnable | why the last were last |
+|---|---|---|---|---|---|
+| start and join | 50 s | 5 s | 42, 45, 50 | 353, 4, 1, 11, 31; 1,800. Compilers 105 | The machine with the most stolen time. |
+| create and load 120 indices | 95 s, of which the bulks 79 to 87 | 17 s | generators: 85, 87, 87 | 164, 21, 8, 41, 166; 176 | Waiting for others: a fixed number of bulks is in flight. |
+| first traffic, 20,000/s | 30 s with 1,759 refusals | 16 s | first 10 s: 144 / 3,686, 119 / 1,819; from 40 s: 15 / 81, 19 / 117 | first 30 s: 238, 31, 7, 41, 83; 660. Compilers 93, merges 18, shared indexes 14 | More work: the busiest indices start on four nodes, and the busiest node took 1.85 cores. |
+| 30,000/s, ready | | p99 108 ms | 13 / 112, 17 / 199 | 97, 48, 17, 53, 185; 76 | Slower machines: two had 4.7 cores stolen, while using 1.9. |
+| **the peak, 5 minutes** | 1.85 ms an operation; 0.024% refused | 81 cores, against 228; p99 253 ms | 42 / 512, 62 / 569 | 157, 71, 19, 55, 97; 348 | Slower machines. Three pings from each of the three worst took 112 to 150 ms at the median, against 27. The median machine had 4.7 cores busy, and the busiest 5.9. |
+| the same, ready | 1.79 ms; none refused | p99 209 ms | 38 / 307, 57 / 440 | 152, 74, 20, 49, 106; 300 | The same. |
+| loss of a zone and the master, 42,500/s | slowest write 3.9 s | 1.5 s without heartbeats, an election and one commit | all 137 offline marks within 0.1 s, at 1.8 s at most | 106, 50, 15, 41, 190; 194 | Not traced. The two thirds of the nodes that remained compiled new paths: C2 rose from 1 core to 6. |
+| restart after a power loss, 42,500/s | green after 115 s | 42 s | launchers saw their nodes ready after 53, 81, 90 | at 60 to 90 s: 296, 52, 2, 26, 23; 1,640. Compilers 115 | Slower machines. The first ready nodes also got the requests of all clients. |
+
+**The peak's limit** is counted as before, at a fan-out of 4.3: 625,000 messages a second need 43 cores in the tunnel and 6 in system calls, the searches of groups 16, and the updates 16.
+Of the JVMs' 157 cores, the `client` loops took 62, with the short searches; the `data` loops 46; the search pools 12; fsyncs 10; the shared indexes' builds, flushes and merges 5; C2 5.5; the control loops 3.7; and the heap monitor 3.
+
+| 20 profiled searches a second, ms | total | client, HTTP and the batch | admission | slowest node's round trip | its queue | its search | median round trip | fetch round | nodes asked |
+|---|---|---|---|---|---|---|---|---|---|
+| typical search at the peak | 71 | 46 | 0.2 | 23 | 2.5 | 1.6 | 17 | 1.3 | 4.2 |
+| slowest 2% | 915 | 309 | 59 | 309 | 107 | 20 | 72 | 10 | 7.6 |
+
+These probes ran on the slowest generator's machine, whose own median was 40 ms above the others'. An fsync took 2.6 ms, a replica's confirmation 28 ms, and collections paused a node for 0.5% of the time.
+
+### What stands in the way
+
+- **The hosts.** The cluster is no longer saturated, and its p99 follows the network's: searches take 1.0 to 2.0 times three pings, and writes 1.8 to 2.2 times. A write needs those three round trips, an fsync on two machines, and a core at each hop.
+- **The cost of a wake-up.** An operation takes 10 time slices. It costs 3.2 ms at 30,000/s, 2.4 at 42,500/s and 1.85 at the peak, so the last operation adds only about 1.3 ms.
+  In a profile of 80 nodes, the kernel had 25%, interface dispatch 4%, and no Java method over 0.7%. [Longer batches](request-batches.md#the-interval-on-80-nodes) save 6%, and cost a quarter of the bound.
+- **The busiest index.** Its nodes took up to 1.2 cores each, against a median of 0.33, and a stall of one of their machines caused every refusal. Its advised replicas were not tried.
+- **Slow replicas do not dominate the write tail.** The write p99 was 1.1 to 1.8 times the searches', which can avoid a slow copy, and only two machines were ever marked. A log-only copy helps only after a mark, so it was not built.
+- **Compilation** still takes a quarter of the cores for minutes. First traffic now fits beside it, but half of the peak directly after a restart does not.
+- **Large shards** keep the grid, so most of this gain does not reach an index of the real site. No run has had that size.
