@@ -18,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.engine.analysis.TokenGraph;
 import wulan.engine.cases.LocalIndices;
 import wulan.engine.cases.Scenario;
@@ -399,6 +400,23 @@ class OwnTextTest {
             .as(query)
             .containsExactlyInAnyOrder("nyc bike", "new york bike");
       }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A flat synonym puts another word at the position of the phrase's next word.",
+      withExceptions = AssertionError.class)
+  void requiresAdjacentWordsOfAPhraseWithAFlatIndexSynonym() throws IOException {
+    ObjectNode definition = createDefinition(List.of("flat"), List.of("flat"), "text");
+    definition
+        .withObject("/settings/analysis/filter/flat")
+        .putArray("synonyms")
+        .add("nyc, new york city, new york");
+    List<String> titles = List.of("nyc bike", "nyc apartment with a red bike");
+    try (LocalIndices indices = createIndices("flat", definition, titles)) {
+      assertThat(listIds(runSearch(indices, QUERIES.get(0).formatted("nyc bike"))))
+          .containsExactly("nyc bike");
     }
   }
 
