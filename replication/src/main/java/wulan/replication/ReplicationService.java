@@ -22,7 +22,9 @@ import wulan.runtime.ShardId;
 import wulan.runtime.network.Lane;
 import wulan.state.ClusterView;
 import wulan.state.MasterClient;
+import wulan.state.node.DiskWatermark;
 import wulan.state.node.NodeReport;
+import wulan.state.settings.Setting;
 import wulan.state.shard.ShardCopy;
 import wulan.wal.WriteAheadLog;
 
@@ -130,6 +132,11 @@ public final class ReplicationService {
         0,
         0,
         context.peerProber.listUnreachablePeers());
+  }
+
+  /** Returns the free bytes at which the stores' disk reaches {@code watermark}. Thread-safe. */
+  public long computeReservedDiskBytes(Setting<DiskWatermark> watermark) {
+    return context.diskMonitor.computeReservedBytes(watermark);
   }
 
   /** Records how long a search took that this node served or sent. Thread-safe. */

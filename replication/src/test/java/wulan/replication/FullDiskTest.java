@@ -6,6 +6,7 @@ import static wulan.replication.ShardFixture.createIndexItem;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,6 +19,7 @@ import wulan.runtime.NodeRuntime;
 import wulan.runtime.disk.Disk;
 import wulan.simulation.SimulatedDisk;
 import wulan.state.StateChange;
+import wulan.state.settings.ClusterSettings;
 import wulan.state.shard.ShardRouting;
 
 /** A full disk refuses writes, and affects nothing else. */
@@ -120,6 +122,28 @@ final class FullDiskTest {
     }
     fixture.addCopy(second, null);
     fixture.assertConverges(fixture.nodes);
+  }
+
+  @Test
+  void reservedBytesFollowTheWatermarksAndTheUncommittedBytes() {
+    first.machine.getDisk().setCapacity(LARGE_CAPACITY_BYTES);
+    fixture.runForMillis(1500);
+    recovery.putClusterSetting("cluster.routing.allocation.disk.threshold_enabled", "false");
+    fixture.putDocument("a", "2");
+    fixture.runForMillis(200);
+    long uncommittedBytes = first.service.computeReservedDiskBytes(ClusterSettings.LOW_WATERMARK);
+    assertThat(uncommittedBytes).isBetween(1L, (long) STORE_BYTES);
+
+    recovery.putClusterSettings(
+        Map.of(
+            ClusterSettings.LOW_WATERMARK.key(), "75%",
+            ClusterSettings.FLOOD_STAGE_WATERMARK.key(), "10mb"));
+    fixture.runForMillis(100);
+
+    assertThat(first.service.computeReservedDiskBytes(ClusterSettings.LOW_WATERMARK))
+        .isEqualTo(LARGE_CAPACITY_BYTES / 4 + uncommittedBytes);
+    assertThat(first.service.computeReservedDiskBytes(ClusterSettings.FLOOD_STAGE_WATERMARK))
+        .isEqualTo((10 << 20) + uncommittedBytes);
   }
 
   @Test

@@ -150,6 +150,11 @@ final class NodeAssembly implements Closeable {
           replication::getStats, requireNonNull(services.getShardSearchService()));
       metrics.addBlockCacheMetrics(requireNonNull(stores).getBlockCache());
       metrics.addSharedIndexMetrics(stores.getSharedIndexes()::computeStats);
+      stores
+          .getSharedIndexes()
+          .setDiskReserves(
+              () -> replication.computeReservedDiskBytes(ClusterSettings.FLOOD_STAGE_WATERMARK),
+              () -> replication.computeReservedDiskBytes(ClusterSettings.LOW_WATERMARK));
     }
   }
 

@@ -73,12 +73,14 @@ class SharedIndexTest {
 
     @Override
     public long getUsableBytes() {
+      usageReadCount.incrementAndGet();
       return usableBytes;
     }
   }
 
   private final Semaphore createPermits = new Semaphore(1);
   private final AtomicInteger failedReadCount = new AtomicInteger();
+  private final AtomicInteger usageReadCount = new AtomicInteger();
   private final MemoryBudgets memory = new MemoryBudgets();
   private final SplittableRandom random = new SplittableRandom(1);
   private final RandomSearches documents = new RandomSearches(random.split());
@@ -393,6 +395,35 @@ class SharedIndexTest {
     assertThat(searchShared("{\"query\":{\"match\":{\"title\":\"table\"}}}")).hasSize(1);
   }
 
+  /** The shared tail has the lost writes, so the keys of the copy's next writes fall. */
+  @Test
+  void editsTheDocumentsWhoseKeysAReopenedCopyReuses() throws IOException {
+    openGroup(Long.MAX_VALUE);
+    searchUntilServed(SHARD_COUNT);
+    // Behind a blocked flush, all later writes go to the same tail.
+    createPermits.acquireUninterruptibly();
+    editShard(0, 3 * TAIL_DOC_COUNT);
+    waitUntil(createPermits::hasQueuedThreads);
+    writeDocument(1, "committed", "{\"title\":\"sofa\"}");
+    group.getStore(1).commitStore(new byte[0]);
+    for (int i = 0; i < 5; i++) {
+      writeDocument(1, "lost" + i, "{\"title\":\"sofa\"}");
+    }
+    String json = "{\"query\":{\"match\":{\"title\":\"sofa\"}}}";
+
+    group.getStore(1).close();
+    group.openShard(1);
+    searchUntilServed(SHARD_COUNT);
+    writeDocument(1, "a", "{\"title\":\"sofa\"}");
+    writeDocument(1, "b", "{\"title\":\"sofa\"}");
+    assertThat(searchShared(json)).hasSize(3);
+    writeDocument(1, "a", null);
+    writeDocument(1, "committed", null);
+
+    assertThat(searchShared(json)).hasSize(1);
+    assertThat(provider.getSharedIndexes().computeStats().lastFailure()).isNull();
+  }
+
   @Test
   void searchesAFieldThatWasAddedAfterTheBuild() throws IOException {
     openGroup(Long.MAX_VALUE);
@@ -513,6 +544,27 @@ class SharedIndexTest {
     assertThat(provider.getSharedIndexes().computeStats().shardCount()).isZero();
 
     usableBytes = Long.MAX_VALUE;
+    searchUntilServed(SHARD_COUNT);
+  }
+
+  @Test
+  void staysBelowTheFloodStageButNotTheLowWatermark() throws IOException {
+    openGroup(Long.MAX_VALUE);
+    provider.getSharedIndexes().setDiskReserves(() -> 50L << 30, () -> 150L << 30);
+    usableBytes = 100L << 30;
+    searchUntilServed(SHARD_COUNT);
+    long importedDocCount = provider.getSharedIndexes().computeStats().importedDocCount();
+
+    usableBytes = (50L << 30) + 1;
+    searchUntil(
+        () -> provider.getSharedIndexes().computeStats().dropCount() > 0 && hasNoSharedFile());
+    // Without a shared file, only an import reads the free bytes.
+    int readCount = usageReadCount.get();
+    searchUntil(() -> usageReadCount.get() > readCount + 1);
+    assertThat(provider.getSharedIndexes().computeStats().importedDocCount())
+        .isEqualTo(importedDocCount);
+
+    usableBytes = 100L << 30;
     searchUntilServed(SHARD_COUNT);
   }
 

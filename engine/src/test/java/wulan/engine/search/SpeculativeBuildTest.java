@@ -28,6 +28,7 @@ class SpeculativeBuildTest {
   private static final int SHARD_COUNT = 4;
   private static final long TICK_MILLIS = 20;
   private static final int DOCS_PER_SHARD = 2100;
+  private static final long MORE_THAN_FREE_BYTES = 1L << 60;
   private static final String SEARCH =
       "{\"size\":50,\"query\":{\"bool\":{\"must\":{\"match\":{\"title\":\"w1 w2\"}},"
           + "\"filter\":{\"term\":{\"kind\":\"k1\"}}}}}";
@@ -35,6 +36,8 @@ class SpeculativeBuildTest {
   private final RandomSearches documents = new RandomSearches(new SplittableRandom(1));
   private IntFunction<String> sourceGenerator = _ -> documents.generateDocument();
   private long tailBudgetBytes = 256 << 20;
+  private volatile long floodStageReservedBytes;
+  private volatile long lowWatermarkReservedBytes;
   private LuceneStoreProvider provider;
   private SearchedGroup group;
 
@@ -55,6 +58,9 @@ class SpeculativeBuildTest {
             1_000_000,
             dormantTickCount);
     provider = TestIndices.createProvider(directory, schemas, limits, StoreDirectory::new);
+    provider
+        .getSharedIndexes()
+        .setDiskReserves(() -> floodStageReservedBytes, () -> lowWatermarkReservedBytes);
     group = new SearchedGroup(provider, schemas, SHARD_COUNT);
     // Otherwise, a pause of this thread could count as the end of the load.
     provider.getSharedIndexes().setEnabled(false);
@@ -161,6 +167,30 @@ class SpeculativeBuildTest {
 
   private List<String> listSharedFiles() throws IOException {
     return List.copyOf(new StoreDirectory(directory.resolve("shared")).listFiles());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void importsNothingPastAWatermark(boolean isFloodStage) throws IOException {
+    floodStageReservedBytes = isFloodStage ? MORE_THAN_FREE_BYTES : 0;
+    lowWatermarkReservedBytes = isFloodStage ? 0 : MORE_THAN_FREE_BYTES;
+    loadGroup(64 << 20, Long.MAX_VALUE, 1_000_000);
+
+    waitUntil(() -> computeStats().lastFailure() != null || computeStats().shardCount() > 0);
+
+    assertThat(computeStats().importedDocCount()).isZero();
+    assertThat(computeStats().lastFailure()).hasMessageContaining("a speculative shared index");
+    assertThat(listSharedFiles()).isEmpty();
+  }
+
+  @Test
+  void isDroppedBeforeTheLowWatermark() throws IOException {
+    loadGroup(64 << 20, Long.MAX_VALUE, 1_000_000);
+    waitUntil(() -> computeStats().shardCount() == SHARD_COUNT);
+
+    lowWatermarkReservedBytes = MORE_THAN_FREE_BYTES;
+
+    waitUntil(() -> computeStats().lastFailure() != null && listSharedFiles().isEmpty());
   }
 
   @Test

@@ -9,7 +9,9 @@ import wulan.runtime.disk.Disk;
 import wulan.runtime.task.BlockingExecutor;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
+import wulan.state.node.DiskWatermark;
 import wulan.state.settings.ClusterSettings;
+import wulan.state.settings.Setting;
 import wulan.wal.WriteAheadLog;
 
 /**
@@ -41,7 +43,7 @@ public final class DiskMonitor {
   private boolean polling;
   private int ticksSincePoll;
   private long polledWalPosition;
-  private long uncommittedBytes;
+  private volatile long uncommittedBytes;
 
   /** Reads the usage. Blocks. */
   public DiskMonitor(
@@ -76,6 +78,17 @@ public final class DiskMonitor {
    */
   public Disk.Usage getUsage() {
     return walFull ? usages.wal : usages.stores;
+  }
+
+  /**
+   * Returns the free bytes of the stores' file system at which it reaches {@code watermark}, once
+   * the stores have written their uncommitted bytes. Thread-safe.
+   */
+  public long computeReservedBytes(Setting<DiskWatermark> watermark) {
+    Disk.Usage usage = usages.stores;
+    return usage.freeBytes()
+        - ClusterSettings.computeHeadroomBytes(clusterView.getState(), watermark, usage)
+        + uncommittedBytes;
   }
 
   public boolean isAtFloodStage() {

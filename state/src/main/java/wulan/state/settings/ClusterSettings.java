@@ -181,8 +181,14 @@ public final class ClusterSettings {
    * disk thresholds are disabled, returns the free bytes.
    */
   public static long computeWritableBytes(ClusterState state, Disk.Usage usage) {
+    return computeHeadroomBytes(state, FLOOD_STAGE_WATERMARK, usage);
+  }
+
+  /** As {@link #computeWritableBytes}, for any {@code watermark}. */
+  public static long computeHeadroomBytes(
+      ClusterState state, Setting<DiskWatermark> watermark, Disk.Usage usage) {
     return DISK_THRESHOLD_ENABLED.getValue(state)
-        ? FLOOD_STAGE_WATERMARK.getValue(state).computeHeadroomBytes(usage)
+        ? watermark.getValue(state).computeHeadroomBytes(usage)
         : usage.freeBytes();
   }
 

@@ -208,7 +208,7 @@ public final class SharedIndex {
     }
   }
 
-  private boolean isSpeculative() {
+  boolean isSpeculative() {
     return speculationEndTick != NOT_SPECULATIVE;
   }
 
@@ -376,16 +376,28 @@ public final class SharedIndex {
   }
 
   private void dropUselessState(SharedState current) {
-    boolean isOver =
-        !current.isOpen()
-            || node.getTick() >= speculationEndTick
-            || Math.max(shardsByFeed.size(), current.countMembers(node.getTick())) < 2;
-    if (isOver || !isSpeculative()) {
+    String reason = findEndReason(current);
+    if (reason != null || !isSpeculative()) {
       loadDetector.resetWrites();
     }
-    if (isOver || policy.shouldDrop(countDocs(LocalShard::isNeeded))) {
-      dropState();
+    if (reason != null) {
+      dropState(reason);
+    } else if (policy.shouldDrop(countDocs(LocalShard::isNeeded))) {
+      dropState("its writes have cost more than a new build");
     }
+  }
+
+  /** Returns why {@code current} is dropped regardless of its writes, or null. */
+  private @Nullable String findEndReason(SharedState current) {
+    if (!current.isOpen()) {
+      return "it has failed with " + current.findFailure();
+    }
+    if (node.getTick() >= speculationEndTick) {
+      return "no search has followed its load";
+    }
+    return Math.max(shardsByFeed.size(), current.countMembers(node.getTick())) < 2
+        ? "the node has fewer than 2 of its shards"
+        : null;
   }
 
   private long countDocs(Predicate<LocalShard> filter) {
@@ -395,8 +407,15 @@ public final class SharedIndex {
         .sum();
   }
 
-  /** Deletes the derived data. Later searches can start another build. */
-  synchronized void dropState() {
+  /** Logs {@code reason} and deletes the derived data. Later searches can start another build. */
+  synchronized void dropState(String reason) {
+    if (state != null) {
+      LOGGER.info("the shared index of {} is dropped, because {}", uuid, reason);
+      closeState();
+    }
+  }
+
+  private void closeState() {
     SharedState current = state;
     if (current != null) {
       state = null;
@@ -421,7 +440,7 @@ public final class SharedIndex {
   /** Like {@link #dropState}, and also ends a restore. */
   synchronized void close() {
     closed = true;
-    dropState();
+    closeState();
   }
 
   private void recordTail(SharedState target) {

@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,7 +48,7 @@ public final class SharedIndexes implements Closeable {
 
   private static final int TERM_COUNT_HEAP_DIVISOR = 4;
 
-  /** Derived data never takes the last so many bytes of a disk. */
+  /** Derived data never takes the last so many bytes below a watermark. */
   private static final long MIN_FREE_BYTES = 64 << 20;
 
   /**
@@ -110,6 +111,8 @@ public final class SharedIndexes implements Closeable {
   /** Written under {@code this}. */
   private final Map<IndexUuid, SharedIndex> indexesByUuid = new ConcurrentHashMap<>();
 
+  private volatile LongSupplier floodStageReserve = () -> 0;
+  private volatile LongSupplier lowWatermarkReserve = () -> 0;
   private volatile boolean enabled = true;
   private volatile long tick;
   private volatile long waitingImportTick = Long.MIN_VALUE;
@@ -162,6 +165,15 @@ public final class SharedIndexes implements Closeable {
   /** With false, all indexes are dropped at the next tick, and none is built. */
   public void setEnabled(boolean newEnabled) {
     enabled = newEnabled;
+  }
+
+  /**
+   * Sets the suppliers of the free bytes at which the disk reaches the flood stage and the low
+   * watermark. No index uses the former, and a speculative one uses neither. Any thread calls them.
+   */
+  public void setDiskReserves(LongSupplier floodStageBytes, LongSupplier lowWatermarkBytes) {
+    floodStageReserve = floodStageBytes;
+    lowWatermarkReserve = lowWatermarkBytes;
   }
 
   /** Returns null if {@code index} has neither an open store nor a shared file. Never blocks. */
@@ -254,25 +266,62 @@ public final class SharedIndexes implements Closeable {
   }
 
   /** Precedes the write of a file of {@code byteCount}, and refuses if the disk has little room. */
-  void prepareDirectory(long byteCount) throws IOException {
+  void prepareDirectory(long byteCount, boolean isSpeculative) throws IOException {
     Files.createDirectories(files.getDirectory().getPath());
     files.checkFreeSpace(
-        MIN_FREE_BYTES + byteCount + FREE_SPACE_FACTOR_TO_WRITE * (computeFileBytes() + byteCount),
-        "a shared index");
+        computeReservedBytes(isSpeculative)
+            + byteCount
+            + FREE_SPACE_FACTOR_TO_WRITE * (computeFileBytes() + byteCount),
+        isSpeculative ? "a speculative shared index" : "a shared index");
+  }
+
+  private long computeReservedBytes(boolean isSpeculative) {
+    return MIN_FREE_BYTES
+        + Math.max(
+            floodStageReserve.getAsLong(), isSpeculative ? lowWatermarkReserve.getAsLong() : 0);
+  }
+
+  /**
+   * Fails the largest index whose {@link SharedIndex#isSpeculative} is {@code isSpeculative}, if
+   * the disk has too few free bytes for that kind. Returns whether it has failed one.
+   */
+  private boolean reclaimDiskSpace(boolean isSpeculative) {
+    SharedState largest =
+        indexesByUuid.values().stream()
+            .filter(index -> index.isSpeculative() == isSpeculative)
+            .map(SharedIndex::findState)
+            .filter(Objects::nonNull)
+            .max(Comparator.comparingLong(SharedState::getFileBytes))
+            .orElse(null);
+    if (largest == null || largest.getFileBytes() == 0) {
+      return false;
+    }
+    long usableBytes = files.getDirectory().getUsableBytes();
+    long requiredBytes =
+        computeReservedBytes(isSpeculative) + FREE_SPACE_FACTOR_TO_KEEP * computeFileBytes();
+    if (usableBytes >= requiredBytes) {
+      return false;
+    }
+    largest.reportFailure(
+        new IOException(
+            "shared indexes need %d free bytes of disk space, but %d are free"
+                .formatted(requiredBytes, usableBytes)));
+    return true;
   }
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only the timer thread writes the tick.
   private void handleTick() {
     tick++;
-    long fileBytes = computeFileBytes();
-    if (fileBytes > 0
-        && files.getDirectory().getUsableBytes()
-            < MIN_FREE_BYTES + FREE_SPACE_FACTOR_TO_KEEP * fileBytes) {
-      listStates().stream()
-          .max(Comparator.comparingLong(SharedState::getFileBytes))
-          .ifPresent(state -> state.reportFailure(new IOException("the disk has little room")));
+    if (!reclaimDiskSpace(true)) {
+      reclaimDiskSpace(false);
     }
-    indexesByUuid.values().forEach(enabled ? SharedIndex::handleTick : SharedIndex::dropState);
+    for (SharedIndex index : indexesByUuid.values()) {
+      if (enabled) {
+        index.handleTick();
+      } else {
+        index.dropState("shared indexes are disabled");
+      }
+    }
     synchronized (this) {
       indexesByUuid.values().removeIf(SharedIndex::isEmpty);
     }

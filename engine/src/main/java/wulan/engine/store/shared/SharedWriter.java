@@ -129,7 +129,15 @@ record SharedWriter(
    */
   SharedFile.WriteResult writeFile(List<IndexMerger.Input> inputs, long estimatedBytes, Pacer pacer)
       throws IOException {
-    node.prepareDirectory(estimatedBytes);
+    try {
+      node.prepareDirectory(estimatedBytes, isSpeculative.getAsBoolean());
+    } catch (IOException exception) {
+      if (isSpeculative.getAsBoolean()) {
+        // Repeated imports would back off, and delay the build that the first searches start.
+        state.reportFailure(exception);
+      }
+      throw exception;
+    }
     return SharedFile.writeFile(
         node,
         SharedFileNames.createName(index),
