@@ -95,8 +95,8 @@ class AdmissionControllerTest {
     List<Long> served = new ArrayList<>(model.listLatencies("listings", 2, 10));
     served.removeIf(latency -> latency == REFUSED);
     assertThat(served).hasSizeGreaterThan((int) (0.9 * capacity * 8));
-    assertThat(getPercentile(served, 99)).isLessThan(Nanos.ofMillis(500));
-    assertThat(model.listLatencies("sellers", 4, 10))
+    assertThat(getPercentile(served, 99)).isLessThan(Nanos.ofMillis(400));
+    assertThat(model.listLatencies("sellers", 3, 10))
         .doesNotContain(REFUSED)
         .allMatch(latency -> latency < Nanos.ofMillis(200));
   }
