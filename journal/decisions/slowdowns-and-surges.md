@@ -27,6 +27,7 @@ What tells the cases apart is the arrival rate. A backlog at a rate that the nod
 - **A surge test without a margin for chance.** At 15 requests a second, some of 400 nodes always see one.
 - **Learning the baseline from every request of a small flow.** Those wait behind the other nodes' requests, so the baselines rose in turn, and another index waited 340 ms.
 - **Judging a slowdown only by its responses.** A saturated HTTP loop hides the arrival rate, which is the probable reason that surges of bulks twice waited for 6 to 13 s. The oldest waiter now counts too.
+- **Doubling the limit** came with looser limits in the test of unreported queues (83edaac4): a p99 of 500 ms instead of 400, and another index checked from 4 s instead of 3. The final code meets the former limits, which are restored.
 - **A cheaper refusal** was not built. In a profile of an overloaded client loop, writing to sockets took 25%, and preparing requests, which includes the refusal, 5%.
 
 ## The queue model

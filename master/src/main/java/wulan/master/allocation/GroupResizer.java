@@ -103,9 +103,11 @@ final class GroupResizer {
       TrackedNode target = nodes.removeFirst();
       boolean idle = plan.isIdle(target);
       int addedCount = 0;
+      List<TrackedNode> mergedNodes = new ArrayList<>(List.of(target));
       for (TrackedNode source : List.copyOf(nodes.reversed())) {
         int count = addedCount + source.getGroupSize(index);
         if (target.getGroupSize(index) + count <= maxSize
+            && !createsMirror(index, mergedNodes, source)
             && (!idle
                 || (plan.hasCapacityForCopies(target, index, count)
                     && (sizing.explicit()
@@ -113,10 +115,28 @@ final class GroupResizer {
                         || plan.hasCapacityForMerge(target, sizing.copyLoad() * count))
                     && plan.moveGroup(index, source, target)))) {
           nodes.remove(source);
+          mergedNodes.add(source);
           addedCount = count;
         }
       }
     }
+  }
+
+  /**
+   * Returns whether the groups of {@code mergedNodes} and {@code source} together equal another
+   * node's. {@link IndexRegrouper} would take such groups for outgrown ones, and spread them again.
+   */
+  private boolean createsMirror(
+      IndexUuid index, List<TrackedNode> mergedNodes, TrackedNode source) {
+    if (!plan.isCompactIfSmall(index)) {
+      return false;
+    }
+    BitSet group = (BitSet) requireNonNull(source.groups.get(index)).clone();
+    mergedNodes.forEach(node -> group.or(requireNonNull(node.groups.get(index))));
+    List<TrackedShard> shards = tracker.getShards(index);
+    return group.cardinality() < shards.size()
+        && shards.get(group.nextSetBit(0)).copies.stream()
+            .anyMatch(copy -> group.equals(copy.node().groups.get(index)));
   }
 
   /**

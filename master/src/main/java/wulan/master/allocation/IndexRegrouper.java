@@ -194,7 +194,8 @@ final class IndexRegrouper {
     IndexMetadata metadata = tracker.getMetadata(index);
     Shape shape = describeIndex(index);
     return (shape.getMaxSharedCount() > Layout.GRID_SIDE
-            || (metadata.shardCount() >= Layout.GRID_SIDE * Layout.GRID_SIDE
+            || (shape.getMaxSharedCount() > 1
+                && shape.shardCounts.size() > 1
                 && metadata.replicaCount() > 0
                 && shape.isMirrored()))
         && isMovable(index);

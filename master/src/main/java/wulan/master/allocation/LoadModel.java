@@ -148,10 +148,6 @@ final class LoadModel {
     return meanLoad;
   }
 
-  double getMeanCopyCount() {
-    return meanCopyCount;
-  }
-
   double getMeanCopyCount(boolean compact) {
     return compact ? meanCompactCopyCount : meanCopyCount - meanCompactCopyCount;
   }

@@ -115,7 +115,7 @@ final class MovePlan {
               mergeableIndices.add(index);
             }
           });
-      node.filled |= node.copyCount > 0 && node.getFill() >= model.getMeanCopyCount() / 2;
+      node.filled |= node.getCopyCount(false) > 0 && node.getFill(false) >= getMeanCopyCount(false) / 2;
     }
     maxLoad = nodes.stream().mapToDouble(this::getLoad).max().orElse(0);
     nodes.stream()
@@ -146,6 +146,10 @@ final class MovePlan {
 
   boolean isCompact(IndexUuid index) {
     return tracker.isCompact(index);
+  }
+
+  boolean isCompactIfSmall(IndexUuid index) {
+    return model.isCompactIfSmall(index);
   }
 
   double getMeanCopyCount(boolean compact) {

@@ -55,7 +55,7 @@ final class TrackedNode {
   int reservedCopyCount;
   int reservedCompactCount;
 
-  /** Whether a round of rebalancing has seen it with at least half of its share of the copies. */
+  /** Whether a round of rebalancing has seen it with half of its share of the grids' copies. */
   boolean filled;
 
   /** How many shards this node shares with each other node, once their relocations finish. */

@@ -162,6 +162,8 @@ final class Vacancies {
 
   /**
    * Returns the node itself if it is back, or else a node that is new or not yet filled, or null.
+   * The latter only replaces a node that mostly had grids, because compact indices leave nodes
+   * empty.
    */
   private @Nullable TrackedNode selectReplacement(Vacancy vacancy, MovePlan plan) {
     TrackedNode former = vacancy.formerNode;
@@ -171,6 +173,9 @@ final class Vacancies {
     if (former.copyCount > 0 && tracker.findNode(former.getId()) == former) {
       return null; // Its copies have not all been replaced, and it may still return.
     }
+    Set<ShardId> shardIds = vacancy.partnersByShard.keySet();
+    boolean mostlyGrids =
+        2 * shardIds.stream().filter(id -> tracker.isCompact(id.index())).count() < shardIds.size();
     return plan
         .listIdleNodes(
             Comparator.<TrackedNode, Boolean>comparing(
@@ -178,7 +183,7 @@ final class Vacancies {
                 .thenComparing(node -> !node.info.zone().equals(former.info.zone()))
                 .thenComparingDouble(TrackedNode::getFill))
         .stream()
-        .filter(node -> node.firstSeenVersion >= vacancy.openedVersion || !node.filled)
+        .filter(node -> node.firstSeenVersion >= vacancy.openedVersion || (mostlyGrids && !node.filled))
         .filter(node -> !vacancies.containsKey(node))
         .filter(node -> vacancies.values().stream().noneMatch(other -> other.replacement == node))
         .findFirst()

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
@@ -292,6 +293,120 @@ class CompactLayoutTest {
     assertGroupCount(indices.getLast(), 2);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {4, 10, 20, 24})
+  void grownIndicesOfFewShardsMoveToAGrid(int shardCount) {
+    master.addNodes(20, 2);
+    List<IndexUuid> indices = createIndices(10, shardCount, 1);
+    master.runSeconds(120);
+    master.electMaster();
+    master.runSeconds(120);
+    assertThat(master.recoveryCount).as("moves of small shards").isZero();
+
+    master.setShardBytes(5L << 30);
+    master.runUntilSettled();
+
+    indices.forEach(index -> assertThat(listNodeSets(index)).hasSizeGreaterThan(shardCount / 2));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A new master takes a partly moved index of few shards for a grid with merged groups.",
+      withExceptions = AssertionError.class)
+  void newMasterFinishesTheMoveOfFewShardsToAGrid() {
+    master.addNodes(20, 2);
+    List<IndexUuid> indices = createIndices(10, 20, 1);
+    master.runSeconds(120);
+    master.electMaster();
+    master.runSeconds(120);
+
+    master.setShardBytes(5L << 30);
+    for (int second = 0; second < 60 && master.recoveryCount == 0; second++) {
+      master.runSeconds(1);
+    }
+    master.runSeconds(1);
+    master.electMaster();
+    master.runUntilSettled();
+
+    indices.forEach(index -> assertThat(listNodeSets(index)).hasSizeGreaterThan(10));
+  }
+
+  @Test
+  void splitIndexOfFewShardsMovesToAGrid() {
+    master.addNodes(40, 2);
+    IndexUuid index = createIndices(1, 40, 1).getFirst();
+    new ZipfTraffic(List.of(index), SMALL_SHARD_SIZE, 5_000).runUntilSettled(master);
+    assertThat(listNodeSets(index)).hasSizeBetween(4, 8);
+
+    master.setShardBytes(1L << 30);
+    new ZipfTraffic(List.of(index), SMALL_SHARD_SIZE, 5_000).runUntilSettled(master);
+
+    assertThat(listNodeSets(index)).hasSizeGreaterThan(20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5,10", "6,12", "8,12", "8,20", "20,20"})
+  void mergedGroupsOfLargeShardsAreNotSpreadAgain(int shardCount, int nodeCount) {
+    master.addNodes(nodeCount, 2);
+    List<IndexUuid> indices = createIndices(10, shardCount, 1);
+    master.setShardBytes(4L << 30);
+    master.runSeconds(400);
+    ZipfTraffic traffic = new ZipfTraffic(indices, 170_000, 1_000);
+    master.recoveryCount = 0;
+    traffic.runSeconds(master, 500);
+    assertThat(master.recoveryCount).isBetween(1, 10 * 2 * shardCount);
+
+    master.recoveryCount = 0;
+    master.electMaster();
+    traffic.runSeconds(master, 300);
+
+    assertThat(master.recoveryCount).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,0", "3,0", "1,1", "3,1"})
+  void emptyNodeDoesNotReplaceALostOne(int zoneCount, int gridCount) {
+    master.addNodes(10, zoneCount);
+    IndexUuid index = createIndices(1, 40, 1).getFirst();
+    for (int number = 0; number < gridCount; number++) {
+      master.createIndex("sellers", 1, 1);
+    }
+    master.runSeconds(120);
+    List<Set<NodeId>> expectedNodeSets = listNodeSets(index);
+    NodeInfo lostNode = findHolder(index);
+    long copyCount = Placements.countCopies(master.getState(), lostNode);
+
+    master.setOnline(List.of(lostNode), false);
+    master.runSeconds(300);
+    assertThat((long) master.recoveryCount).isEqualTo(copyCount);
+
+    master.setOnline(List.of(lostNode), true);
+    master.runSeconds(300);
+    assertThat(listNodeSets(index)).isEqualTo(expectedNodeSets);
+  }
+
+  @Test
+  void nodeWithoutCompactGroupsDoesNotReplaceALostNodeOfAGrid() {
+    List<NodeInfo> nodes = master.addNodes(10, 1);
+    IndexUuid compactIndex = createIndices(1, 100, 1).getFirst();
+    IndexUuid gridIndex = master.createIndex("large", 10, 1);
+    master.setShardBytes(gridIndex, 5L << 30);
+    master.runSeconds(300);
+    NodeInfo lostNode =
+        nodes.stream()
+            .filter(node -> Placements.countCopies(master.getState(), node, compactIndex) == 0)
+            .findFirst()
+            .orElseThrow();
+    List<Set<NodeId>> expectedNodeSets = listNodeSets(gridIndex);
+
+    master.setOnline(List.of(lostNode), false);
+    master.runSeconds(600);
+    master.setOnline(List.of(lostNode), true);
+    master.runSeconds(600);
+
+    assertThat(listNodeSets(gridIndex)).isEqualTo(expectedNodeSets);
+  }
+
   @Test
   void newMasterDoesNotMirrorLargeShardsBeforeItKnowsTheirSize() {
     master.addNodes(100, 3);
@@ -352,8 +467,12 @@ class CompactLayoutTest {
   }
 
   private List<IndexUuid> createIndices(int indexCount, int replicaCount) {
+    return createIndices(indexCount, 100, replicaCount);
+  }
+
+  private List<IndexUuid> createIndices(int indexCount, int shardCount, int replicaCount) {
     return IntStream.range(0, indexCount)
-        .mapToObj(number -> master.createIndex("listings-" + number, 100, replicaCount))
+        .mapToObj(number -> master.createIndex("listings-" + number, shardCount, replicaCount))
         .toList();
   }
 

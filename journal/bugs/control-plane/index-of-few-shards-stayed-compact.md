@@ -1,0 +1,15 @@
+# An index of few shards stayed compact at any size
+
+**Found by** an independent tester, on real processes. Five indices of 20 shards stayed on four nodes each, with groups of 26 MB against a limit of 20 MB.
+
+**Cause.** An index counted as outgrown only if two nodes shared over 10 shards, or if it was mirrored and had 100 shards, because the merges of a grid produce neither shape.
+That missed every index of up to 20 shards, and split ones of up to 99.
+
+**Fix.** An index with replicas is outgrown if it has several mirrored groups, whatever its shard count.
+That alone made the merges of a searched grid and the regrouper undo each other: 221 moves for 160 copies in the model. So a merge no longer forms a group that equals another node's, unless it has all shards.
+
+**Cost.** Some grids of few large shards keep one more group than before. If an earlier release has merged one into mirrored groups, it is spread once.
+
+**Open.** A new master cannot tell a partly moved index of few shards from a merged grid, and does not finish the move (`newMasterFinishesTheMoveOfFewShardsToAGrid`).
+
+**Test.** `CompactLayoutTest.grownIndicesOfFewShardsMoveToAGrid`, `splitIndexOfFewShardsMovesToAGrid` and `mergedGroupsOfLargeShardsAreNotSpreadAgain`.
