@@ -204,7 +204,7 @@ public final class NodeServices {
                     callback),
             dependencies.filterParser,
             dependencies.keyFormatter,
-            replication == null ? _ -> {} : replication::recordSearchLatency);
+            replication == null ? _ -> {} : _ -> replication.recordSentSearch());
     jobs =
         new JobService(
             runtime, view, masterClient, documents, searches, dependencies.maxJobMatchBytes);

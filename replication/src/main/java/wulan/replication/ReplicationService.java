@@ -139,7 +139,12 @@ public final class ReplicationService {
     return context.diskMonitor.computeReservedBytes(watermark);
   }
 
-  /** Records how long a search took that this node served or sent. Thread-safe. */
+  /** Records that this node has sent a search. Thread-safe. */
+  public void recordSentSearch() {
+    context.trafficMonitor.recordSentSearch();
+  }
+
+  /** Records how long a search took that this node served. Thread-safe. */
   public void recordSearchLatency(long nanos) {
     context.trafficMonitor.recordSearchLatency(nanos);
   }

@@ -17,6 +17,7 @@ public final class TrafficMonitor {
 
   private final AtomicLongArray samples = new AtomicLongArray(MAX_SAMPLE_COUNT);
   private final AtomicInteger searchCount = new AtomicInteger();
+  private volatile boolean hasSentSearch;
   private int lastSearchCount;
   private int windowStartCount;
   private long windowStartNanos;
@@ -25,12 +26,20 @@ public final class TrafficMonitor {
   private long writtenUntilNanos;
   private long medianSearchNanos;
 
+  /**
+   * Records traffic without a latency sample, because the latency of a search that this node has
+   * sent is that of another node. Thread-safe.
+   */
+  public void recordSentSearch() {
+    hasSentSearch = true;
+  }
+
   /** Thread-safe. A window keeps its latest samples. */
   public void recordSearchLatency(long nanos) {
     samples.lazySet(searchCount.getAndIncrement() & (MAX_SAMPLE_COUNT - 1), nanos);
   }
 
-  /** Returns the median latency of the recent searches, or 0 if there were few. */
+  /** Returns the median latency of the recently served searches, or 0 if they were few and short. */
   public long getMedianSearchNanos() {
     return medianSearchNanos;
   }
@@ -38,7 +47,8 @@ public final class TrafficMonitor {
   /** Returns the recent traffic. {@code walPosition} advances with each write to a local copy. */
   public Traffic updateTraffic(long nowNanos, long walPosition) {
     int count = searchCount.get();
-    if (count != lastSearchCount) {
+    if (count != lastSearchCount || hasSentSearch) {
+      hasSentSearch = false;
       searchedUntilNanos = nowNanos + TRAFFIC_MEMORY_NANOS;
     }
     if (walPosition != lastWalPosition && lastWalPosition >= 0) {
@@ -59,7 +69,10 @@ public final class TrafficMonitor {
     long[] window = new long[Math.min(MAX_SAMPLE_COUNT, endCount - windowStartCount)];
     Arrays.setAll(window, index -> samples.get((endCount - 1 - index) & (MAX_SAMPLE_COUNT - 1)));
     Arrays.sort(window);
-    medianSearchNanos = window.length < MIN_SAMPLE_COUNT ? 0 : window[window.length / 2];
+    long medianNanos = window.length == 0 ? 0 : window[window.length / 2];
+    // A node that is saturated by expensive searches completes only a few of them.
+    boolean isBusy = medianNanos * window.length >= WINDOW_NANOS;
+    medianSearchNanos = isBusy || window.length >= MIN_SAMPLE_COUNT ? medianNanos : 0;
     windowStartCount = endCount;
   }
 }

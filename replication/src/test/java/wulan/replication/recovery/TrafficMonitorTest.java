@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import wulan.runtime.Nanos;
 import wulan.runtime.budget.BackgroundBudget.Traffic;
 
@@ -27,6 +29,29 @@ class TrafficMonitorTest {
       traffic.add(monitor.updateTraffic(nowNanos, walPosition));
     }
     return traffic;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,0,0", "19,50,0", "20,50,50", "4,400,0", "5,400,400", "1,3000,3000"})
+  void reportsAMedianOfManySearchesOrOfFewThatFillTheWindow(
+      int searchCount, int latencyMillis, int expectedMillis) {
+    for (int search = 0; search < searchCount; search++) {
+      monitor.recordSearchLatency(Nanos.ofMillis(latencyMillis));
+    }
+    runTicks(2, 0, 0);
+
+    assertThat(monitor.getMedianSearchNanos()).isEqualTo(Nanos.ofMillis(expectedMillis));
+  }
+
+  @Test
+  void sentSearchesCountAsTrafficButNotInTheMedian() {
+    for (int search = 0; search < 100; search++) {
+      monitor.recordSentSearch();
+    }
+
+    assertThat(runTicks(2, 0, 0)).containsOnly(Traffic.SEARCHES);
+    assertThat(monitor.getMedianSearchNanos()).isZero();
+    assertThat(runTicks(4, 0, 0)).endsWith(Traffic.NONE);
   }
 
   @Test

@@ -11,7 +11,7 @@ import wulan.runtime.network.Request;
 /**
  * What placement needs to know about one data node beyond its heartbeats.
  *
- * @param medianSearchNanos the median latency of its recent searches, or 0 if it had few
+ * @param medianSearchNanos the median latency of the searches it served, or 0 if few and short
  * @param bytesByShard the size on disk of each of its primaries
  * @param unassignedBytesByShard the size of the files that it has of shards without a copy there
  * @param maxSeqNosByShard the highest sequence number of each of its primaries
