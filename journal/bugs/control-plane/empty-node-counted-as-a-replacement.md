@@ -9,3 +9,4 @@
 **Cost.** A replacement that joins before a node with compact groups leaves is an ordinary target of the rebuild, so it need not get exactly that node's copies.
 
 **Test.** `CompactLayoutTest.emptyNodeDoesNotReplaceALostOne` and `nodeWithoutCompactGroupsDoesNotReplaceALostNodeOfAGrid`.
+The tester's script now builds 20 copies, and all return.

@@ -10,3 +10,5 @@ And a node reported no median below 20 searches in 2 s, which a node that is sat
 **Cost.** Slow links alone no longer postpone regrouping, and one search of over 2 s on an otherwise idle node marks it as overloaded for 30 s.
 
 **Test.** `TrafficMonitorTest.reportsAMedianOfManySearchesOrOfFewThatFillTheWindow` and `sentSearchesCountAsTrafficButNotInTheMedian`.
+The tester's script split the index in one run through the data nodes and in one through the masters.
+On that overloaded machine, the searches that were admitted at the onset took up to 52 s, and the tester saw 17 s before the fix. That is not explained.

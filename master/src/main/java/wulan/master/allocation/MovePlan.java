@@ -115,7 +115,8 @@ final class MovePlan {
               mergeableIndices.add(index);
             }
           });
-      node.filled |= node.getCopyCount(false) > 0 && node.getFill(false) >= getMeanCopyCount(false) / 2;
+      node.filled |=
+          node.getCopyCount(false) > 0 && node.getFill(false) >= getMeanCopyCount(false) / 2;
     }
     maxLoad = nodes.stream().mapToDouble(this::getLoad).max().orElse(0);
     nodes.stream()

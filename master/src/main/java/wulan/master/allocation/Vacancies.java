@@ -183,7 +183,8 @@ final class Vacancies {
                 .thenComparing(node -> !node.info.zone().equals(former.info.zone()))
                 .thenComparingDouble(TrackedNode::getFill))
         .stream()
-        .filter(node -> node.firstSeenVersion >= vacancy.openedVersion || (mostlyGrids && !node.filled))
+        .filter(
+            node -> node.firstSeenVersion >= vacancy.openedVersion || (mostlyGrids && !node.filled))
         .filter(node -> !vacancies.containsKey(node))
         .filter(node -> vacancies.values().stream().noneMatch(other -> other.replacement == node))
         .findFirst()

@@ -311,7 +311,8 @@ class CompactLayoutTest {
 
   @Test
   @ExpectedToFail(
-      value = "A new master takes a partly moved index of few shards for a grid with merged groups.",
+      value =
+          "A new master takes a partly moved index of few shards for a grid with merged groups.",
       withExceptions = AssertionError.class)
   void newMasterFinishesTheMoveOfFewShardsToAGrid() {
     master.addNodes(20, 2);

@@ -39,7 +39,9 @@ public final class TrafficMonitor {
     samples.lazySet(searchCount.getAndIncrement() & (MAX_SAMPLE_COUNT - 1), nanos);
   }
 
-  /** Returns the median latency of the recently served searches, or 0 if they were few and short. */
+  /**
+   * Returns the median latency of the recently served searches, or 0 if they were few and short.
+   */
   public long getMedianSearchNanos() {
     return medianSearchNanos;
   }
