@@ -159,6 +159,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [Feature timings of release 0.3.0, and of the first scripts and result pages](measurements/feature-timings-before-0.4.0.md)
 - [Every feature of 0.4.0 beside OpenSearch 3.5](measurements/features-of-0.4.0.md)
 - [The full node count before the last round of 0.4.0](measurements/full-count-before-the-last-round.md)
+- [Release 0.4.0 on 400 nodes](measurements/full-count-of-0.4.0.md)
 
 ## details
 
@@ -263,6 +264,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A drain retired the copy that should stay (C4)](bugs/control-plane/drain-retired-the-copy-that-stays.md)
 - [An election ended the warm-up of restarted nodes (M5)](bugs/control-plane/election-ended-the-warm-up.md)
 - [No master was elected over slow links, or behind a master that only sent](bugs/control-plane/election-livelock.md)
+- [An empty node counted as a lost node's replacement](bugs/control-plane/empty-node-counted-as-a-replacement.md)
 - [Rebalancing never ended on unequal machines](bugs/control-plane/endless-rebalancing.md)
 - [Two runs of `force-master` on one backup chose the same term](bugs/control-plane/equal-terms-after-two-rollbacks.md)
 - [`auto_expand_replicas` bypassed the shard limit (C7)](bugs/control-plane/expanded-replicas-bypassed-the-shard-limit.md)
@@ -279,6 +281,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A fuzzy term passed the check of a filtered alias](bugs/control-plane/fuzzy-term-after-a-quotation-mark.md)
 - [The guards of a stop ignored slow marks (M4, C15)](bugs/control-plane/guards-of-a-stop-ignored-slow-marks.md)
 - [Healthy nodes were evicted for their unreachable peers](bugs/control-plane/healthy-nodes-evicted-for-unreachable-pairs.md)
+- [An index of few shards stayed compact at any size](bugs/control-plane/index-of-few-shards-stayed-compact.md)
 - [An isolated node kept its primaries](bugs/control-plane/isolated-node-kept-its-primaries.md)
 - [The reduction to one master left its own shards red (UC4)](bugs/control-plane/last-master-had-no-clean-shutdown.md)
 - [Late hosts delayed the failover of a zone](bugs/control-plane/late-hosts-delayed-the-failover-of-a-zone.md)
@@ -306,6 +309,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [Refused fields stalled the master](bugs/control-plane/refused-fields-stalled-the-master.md)
 - [A master that could not join was elected (C17)](bugs/control-plane/refused-master-was-elected.md)
 - [A large relayed response exhausted a master's heap](bugs/control-plane/relay-out-of-heap.md)
+- [The master sent a message of version 5 before the finalization](bugs/control-plane/renewal-query-before-finalization.md)
 - [Replicas took the slots of primaries (C11)](bugs/control-plane/replicas-took-the-slots-of-primaries.md)
 - [Replies used a half-open connection](bugs/control-plane/replies-used-a-half-open-connection.md)
 - [Requests failed between two state leases](bugs/control-plane/requests-failed-between-two-leases.md)
@@ -313,6 +317,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [Data nodes halted beside restored masters](bugs/control-plane/restored-masters-halt-data-nodes.md)
 - [Two crashes with intact disks left files waiting for an operator](bugs/control-plane/retained-files-after-a-term-without-writes.md)
 - [A returning master waits for a voter that was replaced (open)](bugs/control-plane/returning-master-waits-for-a-replaced-voter.md)
+- [An index that expensive searches saturated was not always split](bugs/control-plane/saturated-index-was-not-split.md)
 - [The index analyzer of a `search_as_you_type` field could change (F3, O4)](bugs/control-plane/search-as-you-type-analyzer-change.md)
 - [A sole master halted after its second recovery from one backup](bugs/control-plane/second-force-master-halts-sole-master.md)
 - [The creation of an index acknowledged its shards, but not the index](bugs/control-plane/shards-of-an-unacknowledged-index.md)
@@ -327,6 +332,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [Stale copies stayed on a full node forever (C5)](bugs/control-plane/stale-copies-stayed-on-a-full-node.md)
 - [A stalled master disk was invisible (C13)](bugs/control-plane/stalled-master-disk-was-invisible.md)
 - [A stalled witness stopped a sole master (C14)](bugs/control-plane/stalled-witness-stopped-a-sole-master.md)
+- [One start of a restored master defeated the stamp of `force-master`](bugs/control-plane/start-renewed-the-stamp-of-a-backup.md)
 - [`check-stop` ignored the witnesses of the masters (C3)](bugs/control-plane/stop-check-ignored-the-witnesses.md)
 - [A suspended machine kept its lease (R14)](bugs/control-plane/suspended-machine-kept-its-lease.md)
 - [The term caches were outside the memory budget](bugs/control-plane/term-caches-outside-the-budget.md)
@@ -402,6 +408,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A swap dropped `index.write.wait_for_active_shards`](bugs/jobs/swap-dropped-the-required-copies.md)
 - [A swap lifted a block, and a late cancellation reported success](bugs/jobs/swap-guards.md)
 - [The swap of a live reindex lost an acknowledged write block (O3)](bugs/jobs/swap-lost-a-write-block.md)
+- [A swap to a yellow destination made every write of the alias a 503](bugs/jobs/swap-to-a-yellow-destination-refused-writes.md)
 - [A swap undid an acknowledged mapping change](bugs/jobs/swap-undid-a-mapping-change.md)
 - [Writes wait if all masters fail during a swap (open)](bugs/jobs/swap-without-a-master.md)
 - [A repeated reindex missed a delete or an edit without a version](bugs/jobs/unversioned-write-after-a-copied-event.md)
@@ -432,10 +439,12 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [An upgrade in place mixed the jars of two releases](bugs/operations/jars-of-two-releases.md)
 - [Only the first line of the JVM options took effect](bugs/operations/java-options-on-several-lines.md)
 - [`timeout` ended a job on a healthy shard](bugs/operations/job-timeout-on-a-healthy-shard.md)
+- [Served requests wait for many seconds under a lasting shortage of CPU time (open)](bugs/operations/long-waits-under-lasting-starvation.md)
 - [No alert reported a copy that stayed initializing](bugs/operations/no-alert-for-an-unfinished-recovery.md)
 - [A deleted credential still acted](bugs/operations/outdated-authorization.md)
 - [Creating a credential revoked another](bugs/operations/replaced-credentials.md)
 - [Small gaps in roles and in escaping](bugs/operations/role-and-escaping-gaps.md)
+- [A script's `randomScore` revealed sequence numbers to a confined credential](bugs/operations/script-hashed-the-sequence-number.md)
 - [Sequence numbers counted the documents that a filtered alias excludes (S15)](bugs/operations/sequence-numbers-counted-excluded-documents.md)
 - [Small nodes ran the serial collector](bugs/operations/serial-collector.md)
 - [The slow-query log printed values](bugs/operations/slow-log-masking.md)
@@ -598,11 +607,13 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [Searches were partial although an in-sync copy ran](bugs/search/partial-searches-beside-running-copies.md)
 - [A partial update merged two saved searches](bugs/search/partial-update-merged-saved-searches.md)
 - [`terms` in several passes gave too low counts to a nested `filter` (X5)](bugs/search/partitioned-terms-split-a-document.md)
+- [A percolation built a schema for each set of unmapped fields](bugs/search/percolation-built-a-schema-for-each-set-of-fields.md)
 - [A percolation ignored the `copy_to` of a dynamic template (B104)](bugs/search/percolation-ignored-dynamic-copy.md)
 - [A percolation ignored the unmapped fields of a listing (UA3)](bugs/search/percolation-ignored-unmapped-fields.md)
 - [A percolation rewrote the numbers of its listing (F6)](bugs/search/percolation-rewrote-numbers.md)
 - [A phrase lost hits beside a clause that Lucene evaluates](bugs/search/phrase-beside-a-lucene-clause.md)
 - [A phrase that started inside an indexed synonym missed its document (the rest of B103)](bugs/search/phrase-inside-indexed-synonym.md)
+- [With `synonym` in the index analyzer, a phrase matched documents that lack one of its words](bugs/search/phrase-with-a-flat-index-synonym-lacked-a-word.md)
 - [A phrase lost its best hits if a term was indexed twice at one position (X2)](bugs/search/phrase-with-a-repeated-term.md)
 - [A phrase with many synonyms missed its own text](bugs/search/phrase-with-many-synonyms.md)
 - [A `prefix` of several words missed in a `search_as_you_type` field (F14)](bugs/search/prefix-of-several-words.md)
@@ -642,6 +653,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A get omitted a stored field that its document had added](bugs/search/stored-field-of-a-new-mapping.md)
 - [`stored_fields` returned other values than the mapping indexes](bugs/search/stored-fields-differed-from-the-index.md)
 - [New limits applied to the templates of 0.4.0, and failed ordinary writes (UA5)](bugs/search/stored-templates-failed-writes.md)
+- [A phrase with a `synonym` filter was a `too_many_clauses`](bugs/search/synonym-graph-of-a-phrase-exceeded-the-clause-limit.md)
 - [Each word of a synonym became optional by itself (UA1, UA2)](bugs/search/synonym-words-became-optional.md)
 - [`sum_doc_freq` and `ttf` counted deleted documents (B110)](bugs/search/term-vectors-counted-deleted-postings.md)
 - [A `terms` aggregation over millions of distinct terms was a 429](bugs/search/terms-beyond-memory.md)
@@ -684,6 +696,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [`force-master` repeated a restore over newer files](bugs/snapshots/force-master-repeated-a-restore.md)
 - [A full repository could not be freed](bugs/snapshots/full-repository.md)
 - [Requests passed the guards of snapshots](bugs/snapshots/guards-of-snapshot-requests.md)
+- [A snapshot of 0.4.0 restored a half-filled destination that had its own alias](bugs/snapshots/half-filled-destination-with-its-own-alias.md)
 - [A repository that was copied over itself gave an unclear error](bugs/snapshots/merged-repository-root.md)
 - [The time value `1M` was read as one minute](bugs/snapshots/month-read-as-minute.md)
 - [A mount point that 0.2.0 registered can pass for a new repository](bugs/snapshots/mount-point-of-an-earlier-release.md)
@@ -761,6 +774,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A node could not restart on a disk that stayed full](bugs/store/restart-on-a-disk-that-stays-full.md)
 - [One bit in a segment's header made a last copy red](bugs/store/segment-version-bit.md)
 - [A separate `wal` or `shards` file system had no flood stage](bugs/store/separate-mount-had-no-flood-stage.md)
+- [A shared index took its node past the flood stage](bugs/store/shared-index-crossed-the-flood-stage.md)
 - [The history checker accepted a compare-and-set with an outdated token](bugs/store/unchecked-outdated-tokens.md)
 - [An unreadable redundant sector reported lost documents that did not exist (UD9)](bugs/store/uncommitted-repair.md)
 - [One aggregation ended every data node](bugs/store/unmerged-results-not-counted.md)
@@ -780,6 +794,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A test of corruption passed on a timeout](bugs/tests/corruption-test-accepted-a-timeout.md)
 - [The simulator required liveness outside the promises](bugs/tests/false-liveness-failures.md)
 - [The history checker passed a load without a successful search](bugs/tests/final-searches-hid-a-failed-load.md)
+- [A test of a shared flush assumed another size ratio](bugs/tests/flush-test-assumed-another-size-ratio.md)
 - [The load generator mixed up responses when it ran out of file descriptors](bugs/tests/generator-mixed-up-responses.md)
 - [A client without a credential took all request memory](bugs/tests/probe-request-memory.md)
 - [The simulator expected a full request table to keep all its entries](bugs/tests/probe-with-a-full-request-table.md)

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.runtime.Callback;
 import wulan.runtime.Nanos;
 import wulan.runtime.Unit;
@@ -235,6 +236,19 @@ class AdmissionControllerTest {
 
     assertThat(model.listLatencies("listings", 0, 50).getLast()).isLessThan(Nanos.ofSeconds(3));
     assertThat(model.listLatencies("listings", 12, 50).getLast()).isLessThan(Nanos.ofMillis(600));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The limit of a slowdown admits many seconds of work at a low throughput.",
+      withExceptions = AssertionError.class)
+  void refusesEarlyInASevereSlowdownAtALowRate() {
+    QueueModel model = new QueueModel(4, RequestKind.SEARCH, 8, 800);
+    model.sendOpenLoop("listings", 560, 0, 35);
+    model.slowDownThreads(8, 5, 35);
+    model.simulation.runFor(Nanos.ofSeconds(90));
+
+    assertThat(model.listLatencies("listings", 0, 35).getLast()).isLessThan(Nanos.ofSeconds(3));
   }
 
   @Test
