@@ -116,3 +116,11 @@ These probes ran on the slowest generator's machine, whose own median was 40 ms 
 - **Slow replicas do not dominate the write tail.** The write p99 was 1.1 to 1.8 times the searches', which can avoid a slow copy, and only two machines were ever marked. A log-only copy helps only after a mark, so it was not built.
 - **Compilation** still takes a quarter of the cores for minutes. First traffic now fits beside it, but half of the peak directly after a restart does not.
 - **Large shards** keep the grid, so most of this gain does not reach an index of the real site. No run has had that size.
+
+### On one machine
+
+[Performance](../../docs/measurements/performance.md#twenty-nodes-at-their-share-of-the-peak) has the alternating runs on 20 nodes, at 1.3 to 1.4 ms against a target of 1.0. A search there already asks two nodes, so what remains is the wake-ups, as above.
+
+The same benchmark gave no figure of the new code on `production`: I restarted its cluster on other ports, and a sole master does not serve at a new address, in either release. Release 0.4.0 held 6,526 and 7,498 operations/s for 5 minutes at 0.79 and 0.76 ms, and failed at 8,618 with 7.0 cores busy.
+Twice that load is out of reach of these changes. The layout does not apply to four nodes, [a search](group-requests.md) became about 5% cheaper, and [a write](lazy-inversion.md) showed no gain in total. At 0.75 ms, 85% of 8 cores are 9,100 operations/s.
+Three times the capacity was [measured only on a starved host](../bugs/operations/long-waits-under-lasting-starvation.md), where the new code was worse than 0.4.0.
