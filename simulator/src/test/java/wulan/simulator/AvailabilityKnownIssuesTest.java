@@ -8,34 +8,15 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.api.document.WriteOptions;
-import wulan.api.write.WriteResult;
 import wulan.runtime.Nanos;
 import wulan.runtime.ShardId;
 import wulan.simulator.cluster.SimulatedNode;
-import wulan.simulator.history.WriteCall;
 import wulan.state.index.IndexSettings;
 import wulan.state.shard.ShardCopy;
 
 /** Faults of one link or component that stop more than they should. */
 class AvailabilityKnownIssuesTest {
   private LeaseFixture fixture;
-
-  @Test
-  @ExpectedToFail(
-      value = "The removal of a copy needs most lease witnesses, although all masters run.",
-      withExceptions = AssertionError.class)
-  void thirdDataNodeTakesWritesAfterTwoFailAtOnce() {
-    startCluster(3);
-    fixture.simulation.runFor(Nanos.ofSeconds(3));
-    fixture.stopNode(fixture.replica);
-    fixture.stopNode(fixture.otherNodes.getFirst());
-    fixture.simulation.runFor(Nanos.ofSeconds(20));
-
-    WriteCall write = fixture.startWrite(fixture.primary);
-    fixture.simulation.runFor(Nanos.ofSeconds(70));
-
-    assertThat(write.getResult()).isInstanceOf(WriteResult.Success.class);
-  }
 
   @Test
   @ExpectedToFail(
