@@ -295,6 +295,9 @@ final class FileBlobStore implements BlobStore {
   private boolean createRegister(Path directory, String tag, byte[] bytes) throws IOException {
     // A repository starts with a register, and in a bare mount point it would fill the local disk.
     mounts.checkMounted(root);
+    if (!Files.exists(root.resolve(RepositoryFormat.ROOT_NAME))) {
+      mounts.checkReservedPath(root);
+    }
     Path pending = root.resolve("pending-" + tag);
     createDirectory(pending);
     try {

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
+import static java.util.Objects.requireNonNull;
 import java.util.regex.Pattern;
 
 /**
@@ -17,13 +18,17 @@ import java.util.regex.Pattern;
  * @param declaredMounts lists the file systems that the machine should have
  * @param activeMounts lists those that it has
  * @param unitDirectories have the systemd units that declare further file systems
+ * @param rootDirectory has the directories {@code mnt} and {@code media}
  */
-record MountTable(Path declaredMounts, Path activeMounts, List<Path> unitDirectories) {
+record MountTable(Path declaredMounts, Path activeMounts, List<Path> unitDirectories, Path rootDirectory) {
   static final MountTable SYSTEM =
       new MountTable(
           Path.of("/etc/fstab"),
           Path.of("/proc/self/mounts"),
-          List.of(Path.of("/etc/systemd/system"), Path.of("/run/systemd/system")));
+          List.of(Path.of("/etc/systemd/system"), Path.of("/run/systemd/system")), Path.of("/"));
+
+  /** The Filesystem Hierarchy Standard reserves these directories for mount points. */
+  private static final List<String> MOUNT_DIRECTORIES = List.of("mnt", "media");
 
   private static final Pattern ENTRY = Pattern.compile("(?m)^[ \\t]*[^#\\s]\\S*[ \\t]+(/\\S+)");
   private static final Pattern UNIT_ENTRY =
@@ -45,6 +50,26 @@ record MountTable(Path declaredMounts, Path activeMounts, List<Path> unitDirecto
           }
         }
       }
+    }
+  }
+
+  /**
+   * Throws if the real path {@code directory} is in a directory for mount points, but on the root
+   * file system. It compares devices, because systemd lists each of its {@code ReadWritePaths} as a
+   * mount.
+   */
+  void checkReservedPath(Path directory) throws IOException {
+    if (MOUNT_DIRECTORIES.stream().map(rootDirectory::resolve).noneMatch(directory::startsWith)) {
+      return;
+    }
+    Path existing = directory;
+    while (!Files.exists(existing)) {
+      existing = requireNonNull(existing.getParent());
+    }
+    if (Files.getAttribute(existing, "unix:dev").equals(Files.getAttribute(rootDirectory, "unix:dev"))) {
+      throw new IOException(
+          "%s is on the root file system, so its storage is not mounted on this node; mount it, or keep a local repository outside /mnt and /media"
+              .formatted(directory));
     }
   }
 

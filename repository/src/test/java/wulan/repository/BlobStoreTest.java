@@ -178,7 +178,7 @@ class BlobStoreTest {
             Files.writeString(
                 directory.resolve("fstab"), rootEntry + "#old " + directory + " nfs\n" + entry),
             Files.writeString(directory.resolve("mounts"), rootEntry),
-            List.of());
+            List.of(), directory);
     BlobStore store = new FileBlobStore(mountPoint.resolve("market"), mounts);
 
     assertThatThrownBy(() -> store.replaceRegister("root", null, new byte[1]))
@@ -201,7 +201,7 @@ class BlobStoreTest {
     Files.writeString(units.resolve("other.mount"), "[Mount]\n#Where=" + directory + "\n");
     MountTable mounts =
         new MountTable(
-            directory.resolve("absent"), table, List.of(directory.resolve("none"), units));
+            directory.resolve("absent"), table, List.of(directory.resolve("none"), units), directory);
     BlobStore store = new FileBlobStore(mountPoint.resolve("market"), mounts);
 
     assertThatThrownBy(() -> store.replaceRegister("root", null, new byte[1]))
@@ -211,13 +211,31 @@ class BlobStoreTest {
     assertThat(store.replaceRegister("root", null, new byte[1])).isTrue();
   }
 
+  /** The table lists the directory, as it does for one of the {@code ReadWritePaths} of systemd. */
+  @ParameterizedTest
+  @ValueSource(strings = {"mnt/backups", "media/nas/backups"})
+  void startsNoRepositoryInADirectoryForMountPoints(String name) throws IOException {
+    Path mountPoint = Files.createDirectories(directory.resolve(name));
+    Path table = Files.writeString(directory.resolve("table"), "/dev/sda1 " + mountPoint + " ext4 rw 0 1\n");
+    Path location = mountPoint.resolve("market");
+    BlobStore store = new FileBlobStore(location, new MountTable(table, table, List.of(), directory));
+
+    assertThatThrownBy(() -> store.replaceRegister("root", null, new byte[1]))
+        .hasMessageContaining("not mounted");
+    assertThat(mountPoint).isEmptyDirectory();
+
+    // A repository that an earlier release has started there stays in use.
+    new FileBlobStore(location).replaceRegister("root", null, new byte[1]);
+    assertThat(store.replaceRegister("retention", null, new byte[1])).isTrue();
+  }
+
   @Test
-  @ExpectedToFail("A mount point that no file of the machine declares is a local directory.")
+  @ExpectedToFail("An undeclared mount point outside /mnt and /media is a local directory.")
   void startsNoRepositoryInAnUndeclaredMountPoint() throws IOException {
     Path table = Files.writeString(directory.resolve("table"), "/dev/sda1 / ext4 defaults 0 1\n");
     Path mountPoint = Files.createDirectory(directory.resolve("backups"));
     BlobStore store =
-        new FileBlobStore(mountPoint.resolve("market"), new MountTable(table, table, List.of()));
+        new FileBlobStore(mountPoint.resolve("market"), new MountTable(table, table, List.of(), directory));
 
     assertThatThrownBy(() -> store.replaceRegister("root", null, new byte[1]))
         .hasMessageContaining("not mounted");
