@@ -9,6 +9,7 @@ The tolerance for failovers does not apply to it: terms are wall-clock milliseco
 
 **Cost.** The restore of more indices reads the metadata of the whole snapshot once (not measured). A complete destination whose job began in the same millisecond as such a swap's needs its name and `partial`.
 
-**Still open.** An aliased destination all of whose shards failed over before the snapshot copied them is not recognized. The destination of a cancelled job is restored, and is as incomplete as the live one.
+**Second fix.** An aliased index whose terms are up to 100 above that first term is a destination after failovers, or the complete destination of a job that began up to 100 ms later. The snapshot has nothing that tells them apart, and omitting a complete index would lose data.
+So the restore fails, and names both remedies: exclude the index, or name it with `partial`.
 
-**Test.** `IncompleteDestinationsTest.recognizesADestinationWhoseSwapFollowsTheStart`. `recognizesAnAliasedDestinationAfterAFailover` is expected to fail.
+**Test.** `IncompleteDestinationsTest.recognizesADestinationWhoseSwapFollowsTheStart` and `doubtsAnAliasedDestinationAfterAFailover`.

@@ -167,7 +167,13 @@ final class SwapTransitions {
     holdsByJobId.remove(job.getId());
     for (Phase phase : List.of(Phase.FOLLOWED, Phase.HELD, Phase.FILLING, Phase.OPENING)) {
       IndexState index = IndexSwap.findIndex(builder.getState(), job, phase);
-      if (index != null) {
+      if (index == null) {
+        continue;
+      }
+      if (phase == Phase.FILLING
+          && Feature.ABANDONED_DESTINATIONS.isEnabled(builder.getState().formatVersion())) {
+        changePhase(builder, index.metadata(), Phase.ABANDONED);
+      } else {
         builder.applyChange(new StateChange.PutIndex(index.metadata().withSwap(null)));
       }
     }
@@ -188,7 +194,7 @@ final class SwapTransitions {
       throw createCopyShortage(source.metadata(), destination, requiredCount);
     }
     for (IndexMetadata index : List.of(source.metadata(), destination)) {
-      if (index.swap() != null && !IndexSwap.hasPhase(index, Phase.REPLACED)) {
+      if (index.swap() != null && !IndexSwap.hasPhase(index, Phase.REPLACED) && !IndexSwap.hasPhase(index, Phase.ABANDONED)) {
         throw WulanException.createIllegalArgument(
             "index [" + index.name() + "] is part of another live reindex");
       }

@@ -29,7 +29,7 @@ public enum Feature {
   /** Every node decodes an unpaired surrogate as itself, so metadata can have one. */
   LOSSLESS_STRINGS(5),
 
-  /** The marker of an excluded document names its index, and refuses older copies from others. */
+  /** A copied document and the marker of an excluded one name their source index. */
   MARKER_SOURCES(5),
 
   /** The new owner of a job can ask the other nodes for the job's time. */
@@ -46,6 +46,9 @@ public enum Feature {
 
   /** An index states that no live reindex has given it a record of format version 3. */
   STAMPED_INDICES(5),
+
+  /** The destination of a live reindex records that the job has ended without a swap. */
+  ABANDONED_DESTINATIONS(5),
 
   /** The elected master can ask a silent node when it last renewed its lease. */
   RENEWAL_QUERIES(5),

@@ -26,6 +26,17 @@ final class IncompleteDestinations {
   private final ContentReader reader;
   private @Nullable List<IndexSwap> laterSwaps;
 
+  /** What the snapshot shows about the live reindex that has filled an index, if there was one. */
+  enum Completeness {
+    COMPLETE,
+    /** The job was still running, so the source has every document. */
+    INCOMPLETE,
+    /** The job has ended without a swap, and clients can have written to the index since. */
+    ABANDONED,
+    /** The index can be the destination of a running job, or that of one which had ended. */
+    UNKNOWN
+  }
+
   /** Reads an index of the snapshot from its {@link Repository}. */
   interface ContentReader {
     IndexContent readIndex(SnapshotEntry.Index index) throws IOException;
@@ -39,28 +50,32 @@ final class IncompleteDestinations {
   /**
    * A job that has ended during the snapshot has left its record only on its source. The
    * destination has the job's first primary term, or a later one after a failover. An index with an
-   * alias can be the complete destination of a job that began just after that one, so it must have
-   * exactly that term in a shard.
+   * alias can also be the complete destination of a job that began just after that one.
    */
-  boolean containsIndex(IndexMetadata metadata, List<ShardOutcome> shards) throws IOException {
+  Completeness assessIndex(IndexMetadata metadata, List<ShardOutcome> shards) throws IOException {
     IndexSwap swap = metadata.swap();
     if (swap != null && swap.phase() == Phase.FILLING) {
-      return true;
+      return Completeness.INCOMPLETE;
     } else if (swap != null && swap.phase() == Phase.OPENING) {
-      return swap.version() > entry.startVersion();
+      return swap.version() > entry.startVersion() ? Completeness.INCOMPLETE : Completeness.COMPLETE;
+    } else if (swap != null && swap.phase() == Phase.ABANDONED) {
+      return Completeness.ABANDONED;
     } else if (shards.stream().allMatch(shard -> shard.lastTerm() <= MAX_TERM_DISTANCE)) {
-      return false;
+      return Completeness.COMPLETE;
     }
-    long maxDistance = metadata.aliases().isEmpty() ? MAX_TERM_DISTANCE : 0;
+    Completeness completeness = Completeness.COMPLETE;
     for (IndexSwap later : listLaterSwaps()) {
       for (ShardOutcome shard : shards) {
         long distance = shard.lastTerm() - later.minPrimaryTerm();
-        if (distance >= 0 && distance <= maxDistance) {
-          return true;
+        if (distance >= 0 && distance <= MAX_TERM_DISTANCE) {
+          if (distance == 0 || metadata.aliases().isEmpty()) {
+            return Completeness.INCOMPLETE;
+          }
+          completeness = Completeness.UNKNOWN;
         }
       }
     }
-    return false;
+    return completeness;
   }
 
   /** Returns the swaps that have replaced an index of the snapshot after its start. */

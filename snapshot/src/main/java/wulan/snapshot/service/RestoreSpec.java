@@ -25,6 +25,7 @@ import wulan.state.index.Alias;
 import wulan.state.index.IndexBlock;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexResolver;
+import wulan.snapshot.service.IncompleteDestinations.Completeness;
 import wulan.state.settings.Settings;
 
 /**
@@ -90,19 +91,24 @@ public record RestoreSpec(
             repository,
             "index [" + index.name() + "] was deleted while the snapshot ran; exclude it");
       }
-      boolean isNamed = requiredNames.contains(index.name());
-      if (!(isNamed && partial)
-          && incompleteDestinations.containsIndex(content.metadata(), content.shards())) {
-        if (isNamed) {
-          throw createFailure(
-              repository,
-              "index [%s] was the incomplete destination of a live reindex; restore its source, or set partial=true to get the documents that it had"
-                  .formatted(index.name()));
-        }
-        continue;
-      }
       IndexMetadata metadata =
           defineIndex(content.metadata(), new IndexUuid(Ids.generateId(random)));
+      boolean isNamed = requiredNames.contains(index.name());
+      Completeness completeness =
+          isNamed && partial
+              ? Completeness.COMPLETE
+              : incompleteDestinations.assessIndex(content.metadata(), content.shards());
+      if (completeness == Completeness.INCOMPLETE && !isNamed) {
+        continue;
+      }
+      String doubt =
+          describeDoubt(completeness, isNamed || state.getIndex(metadata.name()) != null);
+      if (doubt != null) {
+        throw createFailure(
+            repository,
+            "index [%s] %s; exclude it and restore that job's source, or name it in [indices] and set partial=true to get the documents that it had"
+                .formatted(index.name(), doubt));
+      }
       if (indices.put(metadata.name(), metadata) != null) {
         throw createFailure(repository, "several indices are renamed to [" + metadata.name() + "]");
       }
@@ -127,6 +133,22 @@ public record RestoreSpec(
     // The master decides, but before format version 5 it does not get the requirement.
     request.checkAliasesAreFree(state);
     return request;
+  }
+
+  /**
+   * Returns why an index is restored only on request, or null. A pattern restores an abandoned
+   * destination under a free name, because that index can have the only copy of clients' writes.
+   */
+  private static @Nullable String describeDoubt(Completeness completeness, boolean isNamedOrReplacing) {
+    return switch (completeness) {
+      case COMPLETE -> null;
+      case INCOMPLETE -> "was the incomplete destination of a live reindex";
+      case ABANDONED ->
+          isNamedOrReplacing
+              ? "was the destination of a live reindex that ended without a swap, and can be incomplete"
+              : null;
+      case UNKNOWN -> "can be the incomplete destination of a live reindex that swapped during the snapshot";
+    };
   }
 
   /** A restored index is open, and keeps its other blocks. */

@@ -9,7 +9,6 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
 import wulan.snapshot.repository.RepositoryFormat.IndexContent;
@@ -20,6 +19,7 @@ import wulan.state.index.IndexMetadata;
 import wulan.state.job.IndexSwap;
 import wulan.state.job.IndexSwap.Phase;
 import wulan.state.mapping.Mapping;
+import wulan.snapshot.service.IncompleteDestinations.Completeness;
 import wulan.state.settings.Settings;
 
 class IncompleteDestinationsTest {
@@ -46,29 +46,25 @@ class IncompleteDestinationsTest {
         createIndex(2, phase == null ? null : new IndexSwap(7, phase, swapVersion, FIRST_TERM));
     IncompleteDestinations destinations = createDestinations(source);
 
-    assertThat(destinations.containsIndex(destination, createShards(FIRST_TERM + termDistance)))
-        .isEqualTo(expected);
+    Completeness completeness = expected ? Completeness.INCOMPLETE : Completeness.COMPLETE;
+    List<ShardOutcome> shards = createShards(FIRST_TERM + termDistance);
+    assertThat(destinations.assessIndex(destination, shards)).isEqualTo(completeness);
     if (termDistance == 0 || !expected) {
-      assertThat(
-              destinations.containsIndex(
-                  addAlias(destination), createShards(FIRST_TERM + termDistance)))
-          .isEqualTo(expected);
+      assertThat(destinations.assessIndex(addAlias(destination), shards)).isEqualTo(completeness);
     }
-    assertThat(destinations.containsIndex(source, createShards(1))).isFalse();
+    assertThat(destinations.assessIndex(source, createShards(1))).isEqualTo(Completeness.COMPLETE);
   }
 
+  /** Its term is also that of the complete destination of a job that began 1 ms later. */
   @Test
-  @ExpectedToFail(
-      value = "Its term is also that of the complete destination of a job that began 1 ms later.",
-      withExceptions = AssertionError.class)
-  void recognizesAnAliasedDestinationAfterAFailover() throws IOException {
+  void doubtsAnAliasedDestinationAfterAFailover() throws IOException {
     IncompleteDestinations destinations =
         createDestinations(createIndex(1, new IndexSwap(7, Phase.REPLACED, 51, FIRST_TERM)));
 
     assertThat(
-            destinations.containsIndex(
+            destinations.assessIndex(
                 addAlias(createIndex(2, null)), createShards(FIRST_TERM + 1)))
-        .isTrue();
+        .isEqualTo(Completeness.UNKNOWN);
   }
 
   private static IncompleteDestinations createDestinations(IndexMetadata source) {

@@ -8,6 +8,7 @@ import wulan.state.ClusterState;
 import wulan.state.index.IndexBlock;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexState;
+import wulan.runtime.codec.Since;
 import wulan.state.index.Rerouting;
 
 /**
@@ -34,7 +35,11 @@ public record IndexSwap(long jobId, Phase phase, long version, long minPrimaryTe
     FILLING,
     /** Has the alias. Writes wait until no node can answer a read of the alias from the source. */
     @TypeId(4)
-    OPENING
+    OPENING,
+    /** The job has ended without a swap. The index takes writes, and only a restore reads this. */
+    @TypeId(5)
+    @Since(5)
+    ABANDONED
   }
 
   public static boolean hasPhase(IndexMetadata index, Phase phase) {
