@@ -6,6 +6,8 @@
 
 **Fix.** An index states that it has none. A new index does, and a live reindex passes that on from its source.
 
-**Cost.** An index that release 0.4.0 has filled by a live reindex keeps the earlier rule, because nothing records its origin.
+An index that release 0.4.0 has filled by a live reindex records no origin. The job now also asks the source: one that cannot have such records lists every routing that it has deleted, so no document of the destination is its orphan.
 
-**Test.** `LiveReindexTest.takesTheDeleteOfAnotherRoutingAfterASwap`.
+**Cost.** None. If a live reindex of 0.4.0 or a restore has filled both indices, either can descend from 0.3.0, so the conflict stays, and names its remedy.
+
+**Test.** `LiveReindexTest.takesTheDeleteOfAnotherRoutingAfterASwap` and `LiveReindexFixtureTest.SwappedAlias`.

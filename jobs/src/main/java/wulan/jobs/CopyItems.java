@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import wulan.api.write.CopyRules;
 import wulan.api.write.CopyRules.Comparison;
+import wulan.api.write.VersionHistory;
 import wulan.api.write.VersionHistory.FormerRouting;
 import wulan.api.write.VersionMarker;
 import wulan.api.write.VersionStamp;
@@ -151,6 +152,7 @@ record CopyItems(JobAction action, CopyRules rules, IndexMetadata destination) {
   private WriteItem createWrite(ShardItem item, boolean moved, boolean duplicate) {
     Operation operation = item.record.operation();
     StoredDocument stored = StoredDocument.fromOperation(operation, false);
+    VersionHistory.Copy lastCopy = stored.findCopy();
     String routing = action.convertRouting(item.sourceRouting);
     if (item.hasDocument && routing == null && destination.mapping().isRoutingRequired()) {
       throw DocumentCoordinator.createRoutingMissing(destination, operation.id());
@@ -175,7 +177,10 @@ record CopyItems(JobAction action, CopyRules rules, IndexMetadata destination) {
                 ? operation.omittedValues().stream().map(OmittedValue::toPlaceholder).toList()
                 : List.of(),
             duplicate,
-            item.orphan));
+            item.orphan,
+            rules.comparison() == Comparison.MIRROR && lastCopy != null
+                ? lastCopy.sourceIndex()
+                : null));
   }
 
   /**

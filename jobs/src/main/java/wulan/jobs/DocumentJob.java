@@ -70,7 +70,11 @@ public record DocumentJob(
     return parameters.isInSlice(id)
         ? rules
         : new CopyRules(
-            rules.comparison(), CopyRules.Deletes.IGNORE, rules.reroutes(), rules.readsOneIndex());
+            rules.comparison(),
+            CopyRules.Deletes.IGNORE,
+            rules.reroutes(),
+            rules.readsOneIndex(),
+            false);
   }
 
   /** Returns what the documents of {@code index} must match. */

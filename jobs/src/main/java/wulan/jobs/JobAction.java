@@ -110,7 +110,8 @@ public sealed interface JobAction {
           requireNonNullElse(
               deletes, reportsDeletes ? CopyRules.Deletes.REPORT : CopyRules.Deletes.IGNORE),
           reroutes,
-          readsOneIndex);
+          readsOneIndex,
+          deletes != CopyRules.Deletes.IGNORE && !createOnly && !isLimited);
     }
   }
 

@@ -164,7 +164,7 @@ final class JobPlanner {
               parameters.isLimited(),
               parameters.excludesDocuments(aliasFilters));
       case JobAction.Mirror _ ->
-          new CopyRules(CopyRules.Comparison.MIRROR, CopyRules.Deletes.APPLY, false, true);
+          new CopyRules(CopyRules.Comparison.MIRROR, CopyRules.Deletes.APPLY, false, true, false);
       case JobAction.Delete _, JobAction.Update _ -> null;
     };
   }

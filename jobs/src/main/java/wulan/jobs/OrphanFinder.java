@@ -31,7 +31,7 @@ record OrphanFinder(JobContext context, IndexUuid source, IndexMetadata destinat
     return switch (rules.deletes()) {
       case IGNORE -> false;
       case REPORT -> destination.precedesStamps();
-      case APPLY -> hasEarlierSource() || hasEarlierDestination();
+      case APPLY -> hasEarlierSource() || destination.precedesStamps() || canHaveMirroredCopies();
     };
   }
 
@@ -40,8 +40,16 @@ record OrphanFinder(JobContext context, IndexUuid source, IndexMetadata destinat
     return context.requireIndex(source).precedesStamps();
   }
 
-  private boolean hasEarlierDestination() {
-    IndexState index = context.clusterView().getState().getIndex(destination.uuid());
+  /**
+   * Returns whether a live reindex can have given the destination a copy of format version 3 from
+   * the source. A source without such records lists each routing that it has deleted.
+   */
+  private boolean canHaveMirroredCopies() {
+    return mayHaveUnstampedRecords(destination.uuid()) && mayHaveUnstampedRecords(source);
+  }
+
+  private boolean mayHaveUnstampedRecords(IndexUuid uuid) {
+    IndexState index = context.clusterView().getState().getIndex(uuid);
     return index != null && index.mayHaveUnstampedRecords();
   }
 
@@ -77,7 +85,7 @@ record OrphanFinder(JobContext context, IndexUuid source, IndexMetadata destinat
         && (stored.findCopy() == null
             ? destination.precedesStamps()
             : stored.getStamp().equals(stored.findClientStamp())
-                ? hasEarlierDestination()
+                ? canHaveMirroredCopies()
                 : hasEarlierSource())
         && records.stream().noneMatch(record -> isLive(record.operation(), copy.routing()));
   }

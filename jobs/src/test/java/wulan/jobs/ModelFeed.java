@@ -32,7 +32,7 @@ record ModelFeed(List<ModelIndex> states, List<Write> writes, long lastVersion) 
 
   static final JobAction MIRROR = new JobAction.Mirror("", SourceFilter.ALL, "");
   static final CopyRules MIRROR_RULES =
-      new CopyRules(CopyRules.Comparison.MIRROR, CopyRules.Deletes.APPLY, false, true);
+      new CopyRules(CopyRules.Comparison.MIRROR, CopyRules.Deletes.APPLY, false, true, false);
 
   /** Of two shards, the first and the last routing select one, and the second the other. */
   static final List<String> ROUTINGS =

@@ -1,5 +1,7 @@
 package wulan.repository;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
@@ -9,7 +11,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
-import static java.util.Objects.requireNonNull;
 import java.util.regex.Pattern;
 
 /**
@@ -20,12 +21,14 @@ import java.util.regex.Pattern;
  * @param unitDirectories have the systemd units that declare further file systems
  * @param rootDirectory has the directories {@code mnt} and {@code media}
  */
-record MountTable(Path declaredMounts, Path activeMounts, List<Path> unitDirectories, Path rootDirectory) {
+record MountTable(
+    Path declaredMounts, Path activeMounts, List<Path> unitDirectories, Path rootDirectory) {
   static final MountTable SYSTEM =
       new MountTable(
           Path.of("/etc/fstab"),
           Path.of("/proc/self/mounts"),
-          List.of(Path.of("/etc/systemd/system"), Path.of("/run/systemd/system")), Path.of("/"));
+          List.of(Path.of("/etc/systemd/system"), Path.of("/run/systemd/system")),
+          Path.of("/"));
 
   /** The Filesystem Hierarchy Standard reserves these directories for mount points. */
   private static final List<String> MOUNT_DIRECTORIES = List.of("mnt", "media");
@@ -66,7 +69,8 @@ record MountTable(Path declaredMounts, Path activeMounts, List<Path> unitDirecto
     while (!Files.exists(existing)) {
       existing = requireNonNull(existing.getParent());
     }
-    if (Files.getAttribute(existing, "unix:dev").equals(Files.getAttribute(rootDirectory, "unix:dev"))) {
+    if (Files.getAttribute(existing, "unix:dev")
+        .equals(Files.getAttribute(rootDirectory, "unix:dev"))) {
       throw new IOException(
           "%s is on the root file system, so its storage is not mounted on this node; mount it, or keep a local repository outside /mnt and /media"
               .formatted(directory));

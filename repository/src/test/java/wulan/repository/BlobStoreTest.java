@@ -178,7 +178,8 @@ class BlobStoreTest {
             Files.writeString(
                 directory.resolve("fstab"), rootEntry + "#old " + directory + " nfs\n" + entry),
             Files.writeString(directory.resolve("mounts"), rootEntry),
-            List.of(), directory);
+            List.of(),
+            directory);
     BlobStore store = new FileBlobStore(mountPoint.resolve("market"), mounts);
 
     assertThatThrownBy(() -> store.replaceRegister("root", null, new byte[1]))
@@ -201,7 +202,10 @@ class BlobStoreTest {
     Files.writeString(units.resolve("other.mount"), "[Mount]\n#Where=" + directory + "\n");
     MountTable mounts =
         new MountTable(
-            directory.resolve("absent"), table, List.of(directory.resolve("none"), units), directory);
+            directory.resolve("absent"),
+            table,
+            List.of(directory.resolve("none"), units),
+            directory);
     BlobStore store = new FileBlobStore(mountPoint.resolve("market"), mounts);
 
     assertThatThrownBy(() -> store.replaceRegister("root", null, new byte[1]))
@@ -216,9 +220,11 @@ class BlobStoreTest {
   @ValueSource(strings = {"mnt/backups", "media/nas/backups"})
   void startsNoRepositoryInADirectoryForMountPoints(String name) throws IOException {
     Path mountPoint = Files.createDirectories(directory.resolve(name));
-    Path table = Files.writeString(directory.resolve("table"), "/dev/sda1 " + mountPoint + " ext4 rw 0 1\n");
+    Path table =
+        Files.writeString(directory.resolve("table"), "/dev/sda1 " + mountPoint + " ext4 rw 0 1\n");
     Path location = mountPoint.resolve("market");
-    BlobStore store = new FileBlobStore(location, new MountTable(table, table, List.of(), directory));
+    BlobStore store =
+        new FileBlobStore(location, new MountTable(table, table, List.of(), directory));
 
     assertThatThrownBy(() -> store.replaceRegister("root", null, new byte[1]))
         .hasMessageContaining("not mounted");
@@ -235,7 +241,8 @@ class BlobStoreTest {
     Path table = Files.writeString(directory.resolve("table"), "/dev/sda1 / ext4 defaults 0 1\n");
     Path mountPoint = Files.createDirectory(directory.resolve("backups"));
     BlobStore store =
-        new FileBlobStore(mountPoint.resolve("market"), new MountTable(table, table, List.of(), directory));
+        new FileBlobStore(
+            mountPoint.resolve("market"), new MountTable(table, table, List.of(), directory));
 
     assertThatThrownBy(() -> store.replaceRegister("root", null, new byte[1]))
         .hasMessageContaining("not mounted");

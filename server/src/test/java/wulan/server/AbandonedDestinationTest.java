@@ -26,7 +26,8 @@ class AbandonedDestinationTest {
     cluster.sendExpecting(
         200, "PUT", "/_snapshot/backups", "{'type':'fs','settings':{'location':'market'}}");
     cluster.sendExpecting(200, "PUT", "/cars-1", "{'aliases':{'cars':{}}}");
-    cluster.sendExpecting(200, "PUT", "/cars-2", "{'mappings':{'properties':{'price':{'type':'long'}}}}");
+    cluster.sendExpecting(
+        200, "PUT", "/cars-2", "{'mappings':{'properties':{'price':{'type':'long'}}}}");
     cluster.sendExpecting(201, "PUT", "/cars/_doc/1", "{'price':'1'}");
     cluster.sendExpecting(201, "PUT", "/cars/_doc/2", "{'price':'negotiable'}");
     cluster.sendExpecting(400, "POST", "/_reindex", REINDEX_BODY);

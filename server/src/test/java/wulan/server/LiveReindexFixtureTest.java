@@ -9,7 +9,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.server.formats.FixtureCluster;
 
 /** Opens data that release 0.4.0 has stored during or after a live reindex. */
@@ -87,15 +86,14 @@ class LiveReindexFixtureTest {
     }
 
     @Test
-    @ExpectedToFail(
-        value = "An index that a live reindex of 0.4.0 has filled does not record its origin.",
-        withExceptions = AssertionError.class)
     void appliesTheDeleteOfAnotherRoutingWithoutAConflict() {
       cluster.sendExpecting(
           200,
           "POST",
           "/_reindex",
           "{'source':{'index':'feed'},'dest':{'index':'merged','deletes':'apply'}}");
+
+      cluster.sendOk("GET", "/merged/_doc/1?routing=a", null);
     }
   }
 }

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The version markers that a reindex writes for the documents that it does not copy. */
 class PartialReindexTest {
@@ -108,20 +107,57 @@ class PartialReindexTest {
     sendEvent(409, index, "sold", "external", 4);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A marker refuses an older copy, but does not remove one that has preceded it.",
-      withExceptions = AssertionError.class)
-  void leavesNoOlderCopyOfAnotherIndexInEitherOrder() {
-    sendEvent(201, "reversed-earlier", "sold", "external", 3);
-    copyIndex(200, "reversed-earlier", "reversed");
+  @ParameterizedTest
+  @ValueSource(strings = {"", ",'deletes':'apply'", ",'version_type':'external'"})
+  void leavesNoOlderCopyOfAnotherIndexUnreportedInEitherOrder(String options) {
+    String index = "reversed" + options.replaceAll("\\W", "");
+    sendEvent(201, index + "-earlier", "sold", "external", 3);
+    copyIndex(200, index + "-earlier", index);
 
-    copyMatches("active", "reversed", "");
+    JsonNode response = copyMatches(409, "all", "active", index, options);
 
-    cluster.sendExpecting(404, "GET", "/reversed/_doc/sold", null);
+    assertThat(response.path("failures").findValuesAsText("id")).containsExactly("sold");
+    assertThat(response.toString()).contains("excludes version [5]", "newest source");
+    cluster.sendExpecting(200, "GET", "/" + index + "/_doc/sold", null);
   }
 
-  /** The steps are those of the test above, but the destination has the only copy of version 3. */
+  @Test
+  void reportsAnOlderCopyAfterALiveReindexOfTheDestination() {
+    sendEvent(201, "mirrored-earlier", "sold", "external", 3);
+    cluster.sendExpecting(200, "PUT", "/mirrored-1", "{'aliases':{'mirrored':{}}}");
+    cluster.sendExpecting(200, "PUT", "/mirrored-2", "{}");
+    copyIndex(200, "mirrored-earlier", "mirrored");
+    cluster.sendExpecting(
+        200,
+        "POST",
+        "/_reindex",
+        "{'source':{'index':'mirrored'},'dest':{'index':'mirrored-2'},'swap_alias':'mirrored'}");
+    cluster.sendOk("POST", "/mirrored/_forcemerge?max_num_segments=1", null);
+    sendEvent(200, "mirrored-earlier", "sold", "external", 4);
+
+    copyMatches("mirrored-earlier", "active", "mirrored", "");
+    copyMatches(409, "all", "active", "mirrored", "");
+  }
+
+  @Test
+  void replacesTheOlderCopiesOfAnotherIndexInSlices() {
+    for (int id = 0; id < 20; id++) {
+      sendEvent(201, "parts-1", "id" + id, "external", 3);
+      sendEvent(201, "parts-2", "id" + id, "external", 5);
+    }
+    copyIndex(200, "parts-1", "parts");
+
+    for (int slice = 0; slice < 2; slice++) {
+      cluster.sendExpecting(
+          200,
+          "POST",
+          "/_reindex",
+          "{'source':{'index':'parts-2','slice':{'id':%d,'max':2}},'dest':{'index':'parts'}}"
+              .formatted(slice));
+    }
+  }
+
+  /** The destination has the only copy of version 3, so no job may delete it. */
   @Test
   void keepsAnArchivedCopyAfterItsSourceWasReplaced() {
     String path = "/%s/_doc/bike?version_type=external&version=%d";
@@ -131,7 +167,8 @@ class PartialReindexTest {
     cluster.sendOk("DELETE", "/market-1", null);
     cluster.sendExpecting(200, "PUT", path.formatted("market-2", 5), "{'status':'active'}");
 
-    copyMatches("market-2", "sold", "archive", "");
+    copyMatches(409, "market-2", "sold", "archive", "");
+    copyMatches("market-2", "sold", "archive", ",'deletes':'ignore'");
 
     cluster.sendExpecting(200, "GET", "/archive/_doc/bike", null);
   }
@@ -313,8 +350,13 @@ class PartialReindexTest {
 
   private static JsonNode copyMatches(
       String source, String status, String destination, String options) {
+    return copyMatches(200, source, status, destination, options);
+  }
+
+  private static JsonNode copyMatches(
+      int expectedStatus, String source, String status, String destination, String options) {
     return cluster.sendExpecting(
-        200,
+        expectedStatus,
         "POST",
         "/_reindex",
         "{'source':{'index':'%s','query':{'match':{'status':'%s'}}},'dest':{'index':'%s'%s}}"

@@ -1,5 +1,6 @@
 package wulan.api.write;
 
+import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 
 /**
@@ -8,9 +9,15 @@ import wulan.runtime.codec.TypeId;
  * @param reroutes whether {@code dest.routing} replaces the routings of the source, which then
  *     identify no live document of the destination
  * @param readsOneIndex whether two documents with one ID can differ only by their routing
+ * @param reportsOutdatedCopies whether it is a version conflict if the job excludes a document of
+ *     which the destination has an older copy from another index
  */
 public record CopyRules(
-    Comparison comparison, Deletes deletes, boolean reroutes, boolean readsOneIndex) {
+    Comparison comparison,
+    Deletes deletes,
+    boolean reroutes,
+    boolean readsOneIndex,
+    @Since(value = 5, droppable = true) boolean reportsOutdatedCopies) {
   /** Which records of the destination a copy replaces. */
   public enum Comparison {
     /** Older and equal stamps, and a client's write with an equal external version. */

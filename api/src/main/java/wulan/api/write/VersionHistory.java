@@ -2,6 +2,8 @@ package wulan.api.write;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.codec.Since;
 
 /**
  * What a record stores for the reindexes that read or overwrite it. A record of format versions 1
@@ -28,14 +30,21 @@ public record VersionHistory(
   public record FormerRouting(@Nullable String routing, VersionStamp stamp, long elapsedMillis) {}
 
   /**
-   * The reindex that has written a record. Only {@code clientStamp} has a meaning for later jobs.
+   * The reindex that has written a record. Only {@code clientStamp} and {@code sourceIndex} have a
+   * meaning for later jobs.
    *
    * @param sourceSeqNo the source operation, or -1 if that preceded the job
    * @param created whether the destination had no live document before the job wrote one
    * @param clientStamp the last write of a client, which refuses older copies of every routing
+   * @param sourceIndex the index from which a reindex that is not live has copied a document with
+   *     an external version, or null
    */
   public record Copy(
-      long jobId, long sourceSeqNo, boolean created, @Nullable VersionStamp clientStamp) {}
+      long jobId,
+      long sourceSeqNo,
+      boolean created,
+      @Nullable VersionStamp clientStamp,
+      @Since(value = 5, droppable = true) @Nullable IndexUuid sourceIndex) {}
 
   /** Returns the total length of the former routings. */
   public int countRoutingLength() {

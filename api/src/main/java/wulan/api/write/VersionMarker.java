@@ -62,6 +62,13 @@ public record VersionMarker(
     return first == null || (second != null && second.isNewerThan(first)) ? second : first;
   }
 
+  /**
+   * Returns whether a document of {@code index} precedes one that was excluded in another index.
+   */
+  public boolean refusesCopy(VersionStamp stamp, @Nullable IndexUuid index) {
+    return excludedFrom != null && !excludedFrom.equals(index) && isNewerThan(ofStamp(stamp));
+  }
+
   public boolean isNewerThan(VersionMarker other) {
     return externalVersion == other.externalVersion
         ? superseded && !other.superseded

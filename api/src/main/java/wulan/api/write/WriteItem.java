@@ -8,6 +8,7 @@ import wulan.api.job.JobDelays;
 import wulan.api.job.JobPosition;
 import wulan.api.job.JobScript;
 import wulan.api.script.Script;
+import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
@@ -171,6 +172,7 @@ public record WriteItem(String id, @Nullable String routing, Action action, Cond
    * @param duplicate whether the source has a second document with this ID for the same shard. In
    *     an item without a document, whether another item or a copy can keep the ID's count
    * @param orphan null unless the job has found one with this ID in the shard
+   * @param copiedFrom null unless a live reindex carries {@link VersionHistory.Copy#sourceIndex}
    */
   @TypeId(6)
   @Since(4)
@@ -186,7 +188,8 @@ public record WriteItem(String id, @Nullable String routing, Action action, Cond
       boolean moved,
       List<Placeholder> omittedValues,
       boolean duplicate,
-      @Nullable Orphan orphan)
+      @Nullable Orphan orphan,
+      @Since(value = 5, droppable = true) @Nullable IndexUuid copiedFrom)
       implements Condition {}
 
   /**

@@ -194,7 +194,9 @@ final class SwapTransitions {
       throw createCopyShortage(source.metadata(), destination, requiredCount);
     }
     for (IndexMetadata index : List.of(source.metadata(), destination)) {
-      if (index.swap() != null && !IndexSwap.hasPhase(index, Phase.REPLACED) && !IndexSwap.hasPhase(index, Phase.ABANDONED)) {
+      if (index.swap() != null
+          && !IndexSwap.hasPhase(index, Phase.REPLACED)
+          && !IndexSwap.hasPhase(index, Phase.ABANDONED)) {
         throw WulanException.createIllegalArgument(
             "index [" + index.name() + "] is part of another live reindex");
       }

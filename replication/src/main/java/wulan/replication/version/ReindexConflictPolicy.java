@@ -111,7 +111,8 @@ public final class ReindexConflictPolicy {
             copy.moved(),
             List.of(),
             copy.duplicate(),
-            copy.orphan());
+            copy.orphan(),
+            copy.copiedFrom());
     return mergeItem(
         batch,
         new WriteItem(item.id(), item.routing(), new WriteItem.Delete(), versions),
@@ -172,10 +173,7 @@ public final class ReindexConflictPolicy {
       return VersionPolicy.describeConflict(stored.version(), stamp.externalVersion(), allowEqual);
     }
     VersionMarker marker = stored.deleted() && !mirrors ? stored.marker() : null;
-    if (marker != null
-        && marker.excludedFrom() != null
-        && !marker.excludedFrom().equals(sourceIndex)
-        && marker.isNewerThan(VersionMarker.ofStamp(stamp))) {
+    if (marker != null && marker.refusesCopy(stamp, sourceIndex)) {
       return VersionPolicy.describeConflict(
           marker.externalVersion(), stamp.externalVersion(), allowEqual);
     }
@@ -263,8 +261,17 @@ public final class ReindexConflictPolicy {
                 jobId,
                 copy.sourceSeqNo(),
                 live == null || (ownCopy != null && ownCopy.created()),
-                selectClientStamp(stamp))),
+                selectClientStamp(stamp),
+                selectSourceIndex())),
         counting);
+  }
+
+  /** Returns the {@link VersionHistory.Copy#sourceIndex} of the copied document. */
+  private @Nullable IndexUuid selectSourceIndex() {
+    if (!copy.stamp().hasExternalVersion() || !Feature.MARKER_SOURCES.isEnabled(formatVersion)) {
+      return null;
+    }
+    return mirrors ? copy.copiedFrom() : sourceIndex;
   }
 
   private CopyDecision mergeDeletesInto(StoredDocument live) {
@@ -289,7 +296,24 @@ public final class ReindexConflictPolicy {
               .formatted(
                   live.routing() == null ? "" : " with the routing [" + live.routing() + "]"));
     }
+    VersionMarker marker = copy.marker();
+    if (rules.reportsOutdatedCopies() && marker != null && isOutdatedCopy(live, marker)) {
+      return new CopyDecision.Conflict(
+          "the job excludes version [%d] of this document, but the destination has version [%d] from another index; to drop such documents, reindex into a new index and start with the newest source; to keep them, set [dest.deletes] to [ignore]"
+              .formatted(marker.externalVersion(), live.externalVersion()));
+    }
     return rules.comparison() == Comparison.CREATE ? CopyDecision.SKIP : extendHistory(live);
+  }
+
+  /**
+   * Returns whether {@code marker} would have refused {@code live} in the opposite order of jobs.
+   */
+  private boolean isOutdatedCopy(StoredDocument live, VersionMarker marker) {
+    VersionHistory.Copy lastCopy = live.findCopy();
+    IndexUuid copiedFrom = lastCopy == null ? null : lastCopy.sourceIndex();
+    return copiedFrom != null
+        && Objects.equals(marker.excludedFrom(), sourceIndex)
+        && marker.refusesCopy(live.getStamp(), copiedFrom);
   }
 
   /** Returns the copied delete of the routing of {@code live} if it follows that, or else null. */
@@ -383,7 +407,8 @@ public final class ReindexConflictPolicy {
             mergeMarkers(stamp, formerRoutings),
             0,
             formerRoutings,
-            new VersionHistory.Copy(jobId, delete.sourceSeqNo(), false, selectClientStamp(stamp))),
+            new VersionHistory.Copy(
+                jobId, delete.sourceSeqNo(), false, selectClientStamp(stamp), null)),
         counting);
   }
 

@@ -333,7 +333,11 @@ public abstract class ShardStoreContract {
                   new VersionHistory.FormerRouting(null, VersionStamp.NONE, 0),
                   new VersionHistory.FormerRouting("\u4e2d".repeat(300), stamp, seqNo)),
               new VersionHistory.Copy(
-                  -seqNo, seqNo % 4 - 3, seqNo % 4 == 2, seqNo % 4 == 2 ? null : stamp));
+                  -seqNo,
+                  seqNo % 4 - 3,
+                  seqNo % 4 == 2,
+                  seqNo % 4 == 2 ? null : stamp,
+                  seqNo % 2 == 0 ? null : new IndexUuid(seqNo)));
     };
   }
 

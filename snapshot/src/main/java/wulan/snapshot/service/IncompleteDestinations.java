@@ -57,7 +57,9 @@ final class IncompleteDestinations {
     if (swap != null && swap.phase() == Phase.FILLING) {
       return Completeness.INCOMPLETE;
     } else if (swap != null && swap.phase() == Phase.OPENING) {
-      return swap.version() > entry.startVersion() ? Completeness.INCOMPLETE : Completeness.COMPLETE;
+      return swap.version() > entry.startVersion()
+          ? Completeness.INCOMPLETE
+          : Completeness.COMPLETE;
     } else if (swap != null && swap.phase() == Phase.ABANDONED) {
       return Completeness.ABANDONED;
     } else if (shards.stream().allMatch(shard -> shard.lastTerm() <= MAX_TERM_DISTANCE)) {

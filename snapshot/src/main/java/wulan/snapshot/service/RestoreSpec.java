@@ -17,6 +17,7 @@ import wulan.snapshot.repository.Repository;
 import wulan.snapshot.repository.RepositoryFormat.GlobalContent;
 import wulan.snapshot.repository.RepositoryFormat.IndexContent;
 import wulan.snapshot.repository.SnapshotEntry;
+import wulan.snapshot.service.IncompleteDestinations.Completeness;
 import wulan.state.ClusterState;
 import wulan.state.backup.BackupFailures;
 import wulan.state.backup.BackupRequest;
@@ -25,7 +26,6 @@ import wulan.state.index.Alias;
 import wulan.state.index.IndexBlock;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexResolver;
-import wulan.snapshot.service.IncompleteDestinations.Completeness;
 import wulan.state.settings.Settings;
 
 /**
@@ -139,7 +139,8 @@ public record RestoreSpec(
    * Returns why an index is restored only on request, or null. A pattern restores an abandoned
    * destination under a free name, because that index can have the only copy of clients' writes.
    */
-  private static @Nullable String describeDoubt(Completeness completeness, boolean isNamedOrReplacing) {
+  private static @Nullable String describeDoubt(
+      Completeness completeness, boolean isNamedOrReplacing) {
     return switch (completeness) {
       case COMPLETE -> null;
       case INCOMPLETE -> "was the incomplete destination of a live reindex";
@@ -147,7 +148,8 @@ public record RestoreSpec(
           isNamedOrReplacing
               ? "was the destination of a live reindex that ended without a swap, and can be incomplete"
               : null;
-      case UNKNOWN -> "can be the incomplete destination of a live reindex that swapped during the snapshot";
+      case UNKNOWN ->
+          "can be the incomplete destination of a live reindex that swapped during the snapshot";
     };
   }
 

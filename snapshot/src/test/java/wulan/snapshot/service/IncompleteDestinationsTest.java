@@ -13,13 +13,13 @@ import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
 import wulan.snapshot.repository.RepositoryFormat.IndexContent;
 import wulan.snapshot.repository.SnapshotEntry;
+import wulan.snapshot.service.IncompleteDestinations.Completeness;
 import wulan.state.backup.ShardOutcome;
 import wulan.state.index.Alias;
 import wulan.state.index.IndexMetadata;
 import wulan.state.job.IndexSwap;
 import wulan.state.job.IndexSwap.Phase;
 import wulan.state.mapping.Mapping;
-import wulan.snapshot.service.IncompleteDestinations.Completeness;
 import wulan.state.settings.Settings;
 
 class IncompleteDestinationsTest {
@@ -62,8 +62,7 @@ class IncompleteDestinationsTest {
         createDestinations(createIndex(1, new IndexSwap(7, Phase.REPLACED, 51, FIRST_TERM)));
 
     assertThat(
-            destinations.assessIndex(
-                addAlias(createIndex(2, null)), createShards(FIRST_TERM + 1)))
+            destinations.assessIndex(addAlias(createIndex(2, null)), createShards(FIRST_TERM + 1)))
         .isEqualTo(Completeness.UNKNOWN);
   }
 

@@ -3,12 +3,12 @@ package wulan.state.job;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Failure;
 import wulan.runtime.WulanException;
+import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 import wulan.state.ClusterState;
 import wulan.state.index.IndexBlock;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexState;
-import wulan.runtime.codec.Since;
 import wulan.state.index.Rerouting;
 
 /**

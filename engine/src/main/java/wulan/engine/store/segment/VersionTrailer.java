@@ -35,7 +35,10 @@ record VersionTrailer(@Nullable VersionMarker marker, @Nullable VersionHistory h
   /** Since format version 5. The index follows the origin, and a marker never has both. */
   private static final int HAS_EXCLUDED_FROM = 64;
 
-  private static final int MAX_FIXED_HISTORY_LENGTH = 96;
+  /** Since format version 5. The index ends the copy. */
+  private static final int HAS_SOURCE_INDEX = 128;
+
+  private static final int MAX_FIXED_HISTORY_LENGTH = 104;
   private static final int MAX_FORMER_ROUTING_LENGTH = 48;
 
   /** Returns a bound on the bytes that the history of {@code operation} adds to its header. */
@@ -64,6 +67,7 @@ record VersionTrailer(@Nullable VersionMarker marker, @Nullable VersionHistory h
                 | (excludedFrom == null ? 0 : HAS_EXCLUDED_FROM)
                 | (history == null ? 0 : HAS_HISTORY)
                 | (copy == null ? 0 : HAS_COPY)
+                | (copy != null && copy.sourceIndex() != null ? HAS_SOURCE_INDEX : 0)
                 | (copy != null && copy.created() ? COPY_CREATED : 0)
                 | (copy != null && copy.clientStamp() != null ? HAS_CLIENT_STAMP : 0)));
     if (marker != null) {
@@ -130,6 +134,9 @@ record VersionTrailer(@Nullable VersionMarker marker, @Nullable VersionHistory h
       if (copy.clientStamp() != null) {
         writeStamp(output, copy.clientStamp());
       }
+      if (copy.sourceIndex() != null) {
+        output.writeLong(copy.sourceIndex().value());
+      }
     }
   }
 
@@ -152,7 +159,8 @@ record VersionTrailer(@Nullable VersionMarker marker, @Nullable VersionHistory h
                 input.readLong(),
                 input.readZLong(),
                 (flags & COPY_CREATED) != 0,
-                (flags & HAS_CLIENT_STAMP) == 0 ? null : readStamp(input));
+                (flags & HAS_CLIENT_STAMP) == 0 ? null : readStamp(input),
+                (flags & HAS_SOURCE_INDEX) == 0 ? null : new IndexUuid(input.readLong()));
     return new VersionHistory(editCount, repeatCount, recreatedSeqNo, formerRoutings, copy);
   }
 
