@@ -10,4 +10,4 @@
 
 **Cost.** A split fetch reads blocks several times (not measured).
 
-**Tests.** `BlockCacheBatchesTest`, with an expected failure for the single shard.
+**Later.** [Tasks now release blocks while they run](../../decisions/block-cache-release.md), which replaced the batches, the 400 and their tests.

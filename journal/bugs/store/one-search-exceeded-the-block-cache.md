@@ -18,6 +18,6 @@ blocks on the waiting tasks' own memory, as in [the earlier design](../../decisi
 **Measured.** The same search now succeeds with 298 MiB of anonymous memory, heap included. That aggregation succeeded in 3 of 3 runs with at most 370 MiB, and took 1,098 MiB with a cache of 2 GB.
 Neither ran under a memory limit of the kernel.
 
-**Cost.** A copied vector reads and verifies a block of 64 KiB unless it follows the previous one. Not measured. A merge still keeps the columns and postings of its inputs.
+**Cost.** A copied vector reads and verifies a block of 64 KiB unless it follows the previous one. Not measured.
 
-**Tests.** `BlockFileTest.scanOfSlicesReadsPastAFullCache`, `stopsATaskThatKeepsFarMoreThanTheCapacityUntilItRestarts` and `stopsAnExclusiveRepetitionOnlyForItsOwnLoads`.
+**Test.** `BlockFileTest.scanOfSlicesReadsPastAFullCache`. [Releases inside a task](../../decisions/block-cache-release.md) have since replaced the repetition of searches.

@@ -2,6 +2,7 @@ package wulan.engine.index;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import wulan.engine.store.file.SectionReader;
 
 /**
  * Loads cache lines that a search is about to need. Java has no prefetch instruction, and the
@@ -15,6 +16,9 @@ public final class Prefetcher {
   private final MemorySegment[] memories = new MemorySegment[CAPACITY];
   private final long[] offsets = new long[CAPACITY];
   private int count;
+
+  /** The {@link SectionReader#getReleaseCount} before the first queued address. */
+  private int releaseCount = SectionReader.getReleaseCount();
 
   /** Keeps the JIT from removing the loads. */
   @SuppressWarnings("UnusedVariable")
@@ -41,8 +45,13 @@ public final class Prefetcher {
     checksum ^= value;
   }
 
-  /** Loads the queued lines. */
+  /** Loads the queued lines, unless their memory can have been released. */
   public void loadLines() {
+    int currentReleaseCount = SectionReader.getReleaseCount();
+    if (releaseCount != currentReleaseCount) {
+      releaseCount = currentReleaseCount;
+      count = 0;
+    }
     long sum = 0;
     for (int i = 0; i < count; i++) {
       sum += memories[i].get(ValueLayout.JAVA_BYTE, offsets[i]);

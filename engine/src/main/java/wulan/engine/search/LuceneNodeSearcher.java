@@ -26,8 +26,6 @@ import wulan.engine.index.format.FilterStatistics;
 import wulan.engine.query.QueryCompiler;
 import wulan.engine.store.ShardSnapshot;
 import wulan.engine.store.ShardSnapshots;
-import wulan.engine.store.file.BlockCacheExceededException;
-import wulan.engine.store.file.SectionReader;
 import wulan.engine.store.shared.ShardFeed;
 import wulan.engine.store.shared.SharedIndex;
 import wulan.engineapi.search.AlignedShards;
@@ -263,7 +261,7 @@ public final class LuceneNodeSearcher implements NodeSearcher {
           try (MemoryBudget.Reservation memory =
               MemoryBudgets.getCurrent().aggregations.createReservation()) {
             for (List<Shard> indexShards : groups) {
-              results.add(searchWithinBlockCache(preparation, indexShards));
+              results.add(TaskMemory.runTask(() -> searchIndex(preparation, indexShards)));
               if (!job.body().suggesters().isEmpty()) {
                 results.add(
                     results
@@ -278,30 +276,6 @@ public final class LuceneNodeSearcher implements NodeSearcher {
             return PartialResult.mergeResults(job.body(), results);
           }
         });
-  }
-
-  /** Searches {@code shards} of one index together, or else each one after releasing the last. */
-  private PartialResult searchWithinBlockCache(Preparation preparation, List<Shard> shards)
-      throws IOException {
-    SectionReader reader = SectionReader.getCurrent();
-    reader.restartLargeTask();
-    try {
-      return TaskMemory.runTask(() -> searchIndex(preparation, shards));
-    } catch (BlockCacheExceededException _) {
-      // The shards are searched below.
-    }
-    List<PartialResult> results = new ArrayList<>(shards.size());
-    try (MemoryBudget.Reservation memory =
-        MemoryBudgets.getCurrent().aggregations.createReservation()) {
-      for (Shard shard : shards) {
-        results.add(
-            reader.repeatExclusively(
-                Cancellation.getCurrent()::checkNow,
-                () -> TaskMemory.runTask(() -> searchIndex(preparation, List.of(shard)))));
-        memory.reserveBytes(results.getLast().estimateBytes());
-      }
-      return PartialResult.mergeResults(preparation.request.body(), results);
-    }
   }
 
   private PartialResult searchIndex(Preparation preparation, List<Shard> shards)
@@ -408,11 +382,8 @@ public final class LuceneNodeSearcher implements NodeSearcher {
 
   private List<Suggestion> computeSuggestions(
       ShardSearchRequest job, Preparation preparation, List<Shard> shards) throws IOException {
-    // Suggestions are computed from all shards together, so those are one item.
-    return BlockCacheBatches.processItems(
-        List.of(shards),
-        _ -> 0,
-        _ ->
+    return TaskMemory.runTask(
+        () ->
             new IndexSuggester(preparation.getQueries(shards.getFirst()).compiler())
                 .computeSuggestions(
                     job.body().suggesters(),
@@ -445,21 +416,16 @@ public final class LuceneNodeSearcher implements NodeSearcher {
     return runTask(
         shards,
         checkDeadline,
-        () ->
-            BlockCacheBatches.processItems(
-                hits,
-                Hit::estimateContentBytes,
-                batch -> {
+        () -> {
                   List<Shard> confinedShards =
                       confineShards(
                           job,
                           shards,
                           shard ->
-                              batch.stream()
+                              hits.stream()
                                   .anyMatch(hit -> hit.shardOrdinal() == shard.ordinal()));
                   return new PageFetch(job, confinedShards, schemas)
-                      .fetchHits(batch, checkDeadline);
-                }));
+                      .fetchHits(hits, checkDeadline);});
   }
 
   @Override
@@ -469,15 +435,11 @@ public final class LuceneNodeSearcher implements NodeSearcher {
     return runTask(
         shards,
         checkDeadline,
-        () ->
-            BlockCacheBatches.processItems(
-                hits,
-                Hit::estimateContentBytes,
-                batch -> {
+        () -> {
                   Map<IndexUuid, IndexSearch> searches = new HashMap<>();
                   List<Shard> confinedShards = confineShards(job, shards, _ -> true);
-                  List<Hit> fetchedHits = new ArrayList<>(batch.size());
-                  for (DeferredHit deferred : batch) {
+                  List<Hit> fetchedHits = new ArrayList<>(hits.size());
+                  for (DeferredHit deferred : hits) {
                     checkDeadline.run();
                     Shard shard = findShard(confinedShards, deferred.hit());
                     fetchedHits.add(
@@ -487,8 +449,7 @@ public final class LuceneNodeSearcher implements NodeSearcher {
                             .fetchTopHit(shard, deferred));
                     TaskMemory.reserveBytes(fetchedHits.getLast().estimateContentBytes());
                   }
-                  return fetchedHits;
-                }));
+                  return fetchedHits;});
   }
 
   @Override
@@ -500,14 +461,9 @@ public final class LuceneNodeSearcher implements NodeSearcher {
     return runTask(
         shards,
         checkDeadline,
-        () ->
-            ScoreStatistics.sumStatistics(
-                BlockCacheBatches.processItems(
-                    shards,
-                    _ -> 0,
-                    batch -> {
+        () -> {
                       List<ScoreStatistics> statistics = new ArrayList<>();
-                      for (List<Shard> indexShards : groupByIndex(batch)) {
+                      for (List<Shard> indexShards : groupByIndex(shards)) {
                         IndexSearch search = new IndexSearch(job, indexShards.getFirst(), schemas);
                         for (Shard shard : confineShards(job, indexShards, _ -> true)) {
                           checkDeadline.run();
@@ -518,8 +474,7 @@ public final class LuceneNodeSearcher implements NodeSearcher {
                                       search.getScoringQuery(), job.countsLivePostings()));
                         }
                       }
-                      return statistics;
-                    })));
+                      return ScoreStatistics.sumStatistics(statistics);});
   }
 
   /**
@@ -574,19 +529,12 @@ public final class LuceneNodeSearcher implements NodeSearcher {
   /**
    * Runs {@code task} until {@code checkDeadline} throws. Turns the exceptions with which Lucene
    * refuses a query into 400s. Lucene can throw any exception on corrupt files, so the checksums of
-   * {@code shards} are verified too. The caller must hold no memory of a section.
+   * {@code shards} are verified too.
    */
   private <T> T runTask(List<Shard> shards, Runnable checkDeadline, BlockingExecutor.Task<T> task)
       throws IOException {
-    SectionReader reader = SectionReader.getCurrent();
-    reader.restartLargeTask();
     try {
-      return Cancellation.runCancellable(
-          () -> {
-            checkDeadline.run();
-            reader.checkLoadedBytes();
-          },
-          () -> TaskMemory.runTask(task::runTask));
+      return Cancellation.runCancellable(checkDeadline, () -> TaskMemory.runTask(task::runTask));
     } catch (WulanException | CorruptRecordException exception) {
       throw exception;
     } catch (IOException | RuntimeException exception) {

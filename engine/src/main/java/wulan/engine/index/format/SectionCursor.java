@@ -6,6 +6,7 @@ import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import wulan.engine.store.file.Section;
+import wulan.engine.store.file.SectionReader;
 
 /** Reads bytes and Lucene's variable-length integers from a section. Used by one thread. */
 final class SectionCursor {
@@ -20,6 +21,7 @@ final class SectionCursor {
   private MemorySegment memory = MemorySegment.NULL;
   private long offset;
   private long loadedEnd;
+  private int releaseCount;
 
   SectionCursor(Section section, long offset) {
     this.section = section;
@@ -41,9 +43,10 @@ final class SectionCursor {
 
   /** Returns the next 8 bytes, which the section's trailer keeps within its bounds. */
   private long peekWord() {
-    if (offset + Long.BYTES > loadedEnd) {
+    if (offset + Long.BYTES > loadedEnd || releaseCount != SectionReader.getReleaseCount()) {
       loadedEnd = Math.min(section.getLength(), offset + LOAD_LENGTH);
       memory = section.loadRange(offset, loadedEnd - offset);
+      releaseCount = SectionReader.getReleaseCount();
     }
     return memory.get(PackedArray.WORD, offset);
   }

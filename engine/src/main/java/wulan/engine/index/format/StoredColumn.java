@@ -489,13 +489,11 @@ final class StoredColumn extends Column {
 
   private void countRuns(IndexLayout.RunParts parts, DocSet candidates, int[] counts) {
     int runCount = parts.values().length();
-    MemorySegment endMemory = parts.ends().loadElements(section, 0, runCount);
-    MemorySegment valueMemory = parts.values().loadElements(section, 0, runCount);
     int doc = candidates.getStart() << DocSet.BLOCK_SHIFT;
     long endDoc = (long) candidates.getEnd() << DocSet.BLOCK_SHIFT;
     for (int run = findRun(parts, doc); run < runCount && doc < endDoc; run++) {
-      int runEnd = (int) Math.min(endDoc, parts.ends().getElement(endMemory, run));
-      counts[(int) (minValue + parts.values().getElement(valueMemory, run))] +=
+      int runEnd = (int) Math.min(endDoc, parts.ends().readElement(section, run));
+      counts[(int) (minValue + parts.values().readElement(section, run))] +=
           candidates.countRange(doc, runEnd);
       doc = runEnd;
     }

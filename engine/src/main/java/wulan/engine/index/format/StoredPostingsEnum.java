@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.engine.index.Cancellation;
 import wulan.engine.index.FieldTerms;
 import wulan.engine.store.file.Section;
+import wulan.engine.store.file.SectionReader;
 
 /** Lucene's iterator over the documents, frequencies and positions of one term in the section. */
 final class StoredPostingsEnum extends FieldTerms.PlainPostingsEnum {
@@ -21,8 +22,12 @@ final class StoredPostingsEnum extends FieldTerms.PlainPostingsEnum {
   private final TermEntry entry;
   private final PackedArray repeats;
   private final @Nullable PackedArray positions;
-  private final MemorySegment memory;
   private final int[] buffer;
+
+  /** Has the documents and their repeats; see {@link #getMemory}. */
+  private MemorySegment memory = MemorySegment.NULL;
+
+  private int releaseCount;
   private int bufferLength;
   private int bufferIndex = -1;
 
@@ -38,6 +43,7 @@ final class StoredPostingsEnum extends FieldTerms.PlainPostingsEnum {
   private MemorySegment positionMemory = MemorySegment.NULL;
 
   private int loadedPositionEnd;
+  private int positionReleaseCount;
 
   /** The documents before the rank {@link #summedRank} have {@link #repeatSum} repeats. */
   private int summedRank;
@@ -49,11 +55,22 @@ final class StoredPostingsEnum extends FieldTerms.PlainPostingsEnum {
     this.entry = entry;
     repeats = entry.getRepeats();
     positions = hasPositions ? entry.getPositions() : null;
-    long offset = entry.docs().offset();
-    memory =
-        section.loadRange(
-            offset, (hasPositions ? entry.getRepeatSums() : repeats).getEndOffset() - offset);
     buffer = new int[Math.min(MAX_BUFFER_LENGTH, entry.docs().count())];
+    loadMemory();
+  }
+
+  private void loadMemory() {
+    long offset = entry.docs().offset();
+    long endOffset = (positions != null ? entry.getRepeatSums() : repeats).getEndOffset();
+    memory = section.loadRange(offset, endOffset - offset);
+    releaseCount = SectionReader.getReleaseCount();
+  }
+
+  private MemorySegment getMemory() {
+    if (releaseCount != SectionReader.getReleaseCount()) {
+      loadMemory();
+    }
+    return memory;
   }
 
   @Override
@@ -75,7 +92,7 @@ final class StoredPostingsEnum extends FieldTerms.PlainPostingsEnum {
       } while (buffer[bufferIndex] < target);
     } else {
       int limit = target == doc + 1 ? buffer.length : READ_LENGTH_AFTER_SKIP;
-      bufferLength = entry.docs().readDocs(memory, target, buffer, Math.min(limit, buffer.length));
+      bufferLength = entry.docs().readDocs(getMemory(), target, buffer, Math.min(limit, buffer.length));
       bufferIndex = 0;
       bufferRank = UNKNOWN;
       cancellation.countSteps(bufferLength);
@@ -91,12 +108,16 @@ final class StoredPostingsEnum extends FieldTerms.PlainPostingsEnum {
 
   @Override
   public int freq() {
-    return repeats.width() == 0 ? 1 : 1 + (int) repeats.getElement(memory, getRank());
+    if (repeats.width() == 0) {
+      return 1;
+    }
+    int rank = getRank();
+    return 1 + (int) repeats.getElement(getMemory(), rank);
   }
 
   private int getRank() {
     if (bufferRank == UNKNOWN) {
-      bufferRank = entry.docs().countBefore(memory, buffer[0]);
+      bufferRank = entry.docs().countBefore(getMemory(), buffer[0]);
     }
     return bufferRank + bufferIndex;
   }
@@ -109,10 +130,11 @@ final class StoredPostingsEnum extends FieldTerms.PlainPostingsEnum {
       positionIndex = getRank() + (repeats.width() == 0 ? 0 : sumRepeatsBefore(getRank()));
     }
     cancellation.countSteps(1);
-    if (positionIndex >= loadedPositionEnd) {
+    if (positionIndex >= loadedPositionEnd || positionReleaseCount != SectionReader.getReleaseCount()) {
       loadedPositionEnd =
           positionIndex + Math.min(LOADED_POSITION_COUNT, positions.length() - positionIndex);
       positionMemory = positions.loadElements(section, positionIndex, loadedPositionEnd);
+      positionReleaseCount = SectionReader.getReleaseCount();
     }
     return (int) positions.getElement(positionMemory, positionIndex++);
   }
@@ -121,9 +143,9 @@ final class StoredPostingsEnum extends FieldTerms.PlainPostingsEnum {
     int sumCount = rank / TermEntry.DOCS_PER_REPEAT_SUM;
     if (summedRank < sumCount * TermEntry.DOCS_PER_REPEAT_SUM) {
       summedRank = sumCount * TermEntry.DOCS_PER_REPEAT_SUM;
-      repeatSum = (int) entry.getRepeatSums().getElement(memory, sumCount - 1);
+      repeatSum = (int) entry.getRepeatSums().getElement(getMemory(), sumCount - 1);
     }
-    repeatSum += repeats.sumElements(memory, summedRank, rank);
+    repeatSum += repeats.sumElements(getMemory(), summedRank, rank);
     summedRank = rank;
     return repeatSum;
   }

@@ -21,6 +21,7 @@ final class StoredTermScanner implements TermScanner {
   private final SectionCursor cursor;
   private final BytesRefBuilder term = new BytesRefBuilder();
   private final int[] docs = new int[256];
+  private final int[] frequencies = new int[docs.length];
   private int[] docPositions = {};
   private int nextOrdinal;
   private @Nullable TermEntry entry;
@@ -64,15 +65,22 @@ final class StoredTermScanner implements TermScanner {
       return;
     }
     PackedArray repeats = current.getRepeats();
-    MemorySegment memory = section.loadRange(ids.offset(), repeats.getEndOffset() - ids.offset());
-    MemorySegment positionMemory =
-        positions.width() == 0 ? memory : positions.loadElements(section, 0, positions.length());
     int positionIndex = 0;
     for (int rank = 0, nextDoc = 0; rank < ids.count(); ) {
+      MemorySegment memory = section.loadRange(ids.offset(), repeats.getEndOffset() - ids.offset());
       int count = ids.readDocs(memory, nextDoc, docs, docs.length);
-      consumer.prefetchDocs(docs, count);
+      int positionEnd = positionIndex;
       for (int index = 0; index < count; index++, rank++) {
-        int frequency = repeats.width() == 0 ? 1 : 1 + (int) repeats.getElement(memory, rank);
+        frequencies[index] = repeats.width() == 0 ? 1 : 1 + (int) repeats.getElement(memory, rank);
+        positionEnd += frequencies[index];
+      }
+      consumer.prefetchDocs(docs, count);
+      MemorySegment positionMemory =
+          positions.width() == 0
+              ? MemorySegment.NULL
+              : positions.loadElements(section, positionIndex, positionEnd);
+      for (int index = 0; index < count; index++) {
+        int frequency = frequencies[index];
         if (frequency == 1) {
           consumer.addPosting(
               docs[index], readPosition(positions, positionMemory, positionIndex++));

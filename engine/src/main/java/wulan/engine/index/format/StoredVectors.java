@@ -67,10 +67,19 @@ final class StoredVectors implements VectorColumn {
 
   @Override
   public void gatherCodes(int[] rows, int count, long[] target) {
-    long wordCount = (long) codeWords * docs.count() + DistanceKernels.PADDING_WORDS;
-    MemorySegment memory = section.loadRange(parts.codesOffset(), Long.BYTES * wordCount);
-    DistanceKernels.INSTANCE.gatherCodes(
-        memory, parts.codesOffset(), codeWords, rows, count, target);
+    MemorySegment memory = section.findMemory();
+    if (memory != null) {
+      DistanceKernels.INSTANCE.gatherCodes(
+          memory, parts.codesOffset(), codeWords, rows, count, target);
+      return;
+    }
+    // The codes of all rows can exceed the block cache.
+    long codeBytes = (long) Long.BYTES * codeWords;
+    for (int i = 0; i < count; i++) {
+      long offset = parts.codesOffset() + codeBytes * rows[i];
+      MemorySegment.copy(
+          section.loadRange(offset, codeBytes), PackedArray.WORD, offset, target, i * codeWords, codeWords);
+    }
   }
 
   @Override

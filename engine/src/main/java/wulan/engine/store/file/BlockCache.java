@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -14,14 +14,19 @@ import java.util.concurrent.atomic.LongAdder;
  *
  * <p>An eviction detaches a section from its {@link SectionImage}, which is freed as soon as no
  * running task has a reference to it. No load waits for that, so the memory exceeds the capacity by
- * what running tasks hold. Scans of vectors therefore read past a full cache, and searches keep the
- * excess within {@link #exceedsTolerance}.
+ * what running tasks hold. Once that excess is large, the cache asks them to {@linkplain
+ * SectionReader#releaseEvictedImages release it}. What they still keep, for example while they are
+ * blocked, reduces the room of the other sections.
  */
 public final class BlockCache {
-  /** Evicted memory can reach half of the capacity, and at least this. */
-  private static final long MIN_TOLERATED_BYTES = 64 << 20;
+  /** In a small cache, tasks would otherwise load their working set again for each batch. */
+  private static final long MIN_TOLERATED_BYTES = 32 << 20;
 
   private final long capacityBytes;
+
+  /** {@link #MIN_TOLERATED_BYTES}, or less for a capacity of under 1 MiB. */
+  private final long minToleratedBytes;
+
   private final AtomicLong heldBytes = new AtomicLong();
 
   /** The part of {@link #heldBytes} that is evicted, and that running tasks still hold. */
@@ -35,11 +40,11 @@ public final class BlockCache {
   /** One thread evicts at a time. It is taken before the lock of a section. */
   private final Object evictionLock = new Object();
 
-  /** See {@link SectionReader#repeatExclusively}. */
-  final Semaphore exclusivePermit = new Semaphore(1, true);
+  private final AtomicInteger releaseRequestCount = new AtomicInteger();
 
   public BlockCache(long capacityBytes) {
     this.capacityBytes = capacityBytes;
+    minToleratedBytes = capacityBytes < 1 << 20 ? 32 * capacityBytes : MIN_TOLERATED_BYTES;
   }
 
   public long getCapacityBytes() {
@@ -67,6 +72,19 @@ public final class BlockCache {
       }
       evictedImages.forEach(SectionImage::releaseReference);
     }
+    if (heldBytes.get() - capacityBytes > Math.max(minToleratedBytes, capacityBytes / 8)) {
+      releaseRequestCount.incrementAndGet();
+    }
+  }
+
+  /** Returns a number that changes when tasks should release the evicted images that they hold. */
+  int getReleaseRequestCount() {
+    return releaseRequestCount.get();
+  }
+
+  /** Returns how much evicted memory a task can keep despite a request to release it. */
+  long getTaskAllowanceBytes() {
+    return minToleratedBytes / 2;
   }
 
   /**
@@ -84,11 +102,6 @@ public final class BlockCache {
   boolean shouldBypass(long taskBytes) {
     return heldBytes.get() > getTargetBytes()
         && (taskBytes > capacityBytes / 64 || detachedBytes.get() > capacityBytes / 8);
-  }
-
-  /** Returns whether {@code byteCount} is so far above the capacity that large searches end. */
-  boolean exceedsTolerance(long byteCount) {
-    return byteCount - capacityBytes > Math.max(MIN_TOLERATED_BYTES, capacityBytes / 2);
   }
 
   void recordLoad(long byteCount) {
@@ -115,9 +128,17 @@ public final class BlockCache {
     }
   }
 
-  /** Evicting more cannot free detached memory, so only an eighth of the capacity of it counts. */
   private boolean isFull() {
-    return heldBytes.get() > capacityBytes && getAttachedBytes() > capacityBytes / 8 * 7;
+    return heldBytes.get() > capacityBytes && getAttachedBytes() > getAttachedLimitBytes();
+  }
+
+  /**
+   * Evicting more cannot free detached memory, so that counts as an eighth of the capacity until
+   * the total would exceed the capacity by half. An eighth always remains for new loads.
+   */
+  private long getAttachedLimitBytes() {
+    long excessBytes = detachedBytes.get() - Math.max(2 * minToleratedBytes, capacityBytes / 2);
+    return Math.clamp(capacityBytes - excessBytes, capacityBytes / 8, capacityBytes / 8 * 7);
   }
 
   private long getAttachedBytes() {
@@ -133,17 +154,18 @@ public final class BlockCache {
    * passed them, and then any, until the rest is within the target.
    */
   private void detachSections(List<SectionImage> evictedImages) {
+    long targetBytes = getAttachedLimitBytes() / 7 * 6;
     List<Section> sections;
     synchronized (attachedSections) {
       sections = List.copyOf(attachedSections);
     }
     for (Section section : sections) {
-      if (section.isOptional() && getAttachedBytes() > getTargetBytes()) {
+      if (section.isOptional() && getAttachedBytes() > targetBytes) {
         section.detachImage(evictedImages);
       }
     }
     for (int step = 0;
-        step < 2 * sections.size() && getAttachedBytes() > getTargetBytes();
+        step < 2 * sections.size() && getAttachedBytes() > targetBytes;
         step++) {
       Section section = sections.get(step % sections.size());
       if (!section.clearReferenced() || step >= sections.size()) {

@@ -68,8 +68,7 @@ public final class Section {
   /**
    * Returns the whole section as read-only native memory that starts at a page boundary. Only the
    * range {@code [offset, offset + byteCount)} is certain to be loaded in it: another call can
-   * return other memory. The result is valid until the calling thread's task ends; see {@link
-   * SectionReader}.
+   * return other memory. The result is valid until the calling thread reads any section again, or its task ends. A caller that keeps it longer checks {@link SectionReader#getReleaseCount}.
    *
    * @throws UncheckedIOException if a block is unreadable or corrupt, which has failed the store
    */
@@ -127,7 +126,7 @@ public final class Section {
    */
   public void preloadBlocks() throws IOException {
     if (findMemory() == null && cache.hasCapacity(length - getResidentBytes(), optional)) {
-      SectionImage target = acquireImage();
+      SectionImage target = acquireImage(SectionReader.getCurrent());
       PrivateMemory.fillHugePages(target.memory, () -> loadBlocks(target, 0, countBlocks(length)));
       shareImage(target);
     }
@@ -229,7 +228,9 @@ public final class Section {
   private MemorySegment loadBlocks(long offset, long byteCount) {
     Objects.checkFromIndexSize(offset, byteCount, length);
     try {
-      SectionImage target = acquireImage();
+      SectionReader holder = SectionReader.getCurrent();
+      holder.releaseEvictedImages(cache);
+      SectionImage target = acquireImage(holder);
       // Sharing only below the cache's target bounds what an eviction hands to a long task.
       if (loadBlocks(target, (int) (offset >>> BLOCK_SHIFT), countBlocks(offset + byteCount))
           && target.isComplete()
@@ -247,19 +248,18 @@ public final class Section {
     boolean hasLoaded = false;
     for (int blockIndex = startIndex; blockIndex < endIndex; blockIndex++) {
       if (!target.hasBlock(blockIndex)) {
+        SectionReader.getCurrent()
+            .loadBlock(target, blockIndex, getBlockLength(blockIndex), reader);
         cache.evictIfFull();
-        target.loadBlock(blockIndex, getBlockLength(blockIndex), reader);
-        SectionReader.getCurrent().recordLoad(cache, getBlockLength(blockIndex));
         hasLoaded = true;
       }
     }
     return hasLoaded;
   }
 
-  /** Returns an image to which the calling thread has a reference. */
-  private SectionImage acquireImage() throws IOException {
+  /** Returns an image to which {@code holder}, the calling thread, has a reference. */
+  private SectionImage acquireImage(SectionReader holder) throws IOException {
     checkOpen();
-    SectionReader holder = SectionReader.getCurrent();
     SectionImage held = holder.findImage(this);
     if (held == null) {
       held = attachImage();

@@ -38,7 +38,7 @@ final class SectionImage {
   /** Written under {@code this}, like {@link #detached}. */
   private volatile long residentBytes;
 
-  private boolean detached;
+  private volatile boolean detached;
 
   SectionImage(long length, BlockCache cache) throws IOException {
     this.cache = cache;
@@ -52,6 +52,10 @@ final class SectionImage {
 
   long getResidentBytes() {
     return residentBytes;
+  }
+
+  boolean isDetached() {
+    return detached;
   }
 
   boolean isComplete() {

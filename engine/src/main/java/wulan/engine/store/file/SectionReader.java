@@ -1,39 +1,34 @@
 package wulan.engine.store.file;
 
-import static java.util.Objects.requireNonNull;
-
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Unit;
 
 /**
  * The references of one thread to the memory of {@link Section}s. They last until the end of the
- * thread's current task, so that memory must not be passed to another task or thread.
+ * thread's current task, or until one of its reads finds the {@link BlockCache} overfull. So that memory must not be passed to another task or thread.
  *
  * <p>A thread that reads a store runs tasks, by {@link #runTask} or in a {@link SectionReaderPool}.
  * Outside of a task, its references never end, and it gets none to a preloaded section: a read
  * during that section's eviction throws an {@link IllegalStateException}.
  */
 public final class SectionReader {
-  /** A task that has loaded less is never stopped, so that merges fail no ordinary search. */
-  private static final long LARGE_TASK_BYTES = 16 << 20;
-
-  private static final long WAIT_CHECK_MILLIS = 20;
-
+  private static final AtomicInteger RELEASE_COUNT = new AtomicInteger();
   private static final Set<SectionReader> READERS = ConcurrentHashMap.newKeySet();
   private static final ThreadLocal<SectionReader> CURRENT =
       ThreadLocal.withInitial(SectionReader::registerThread);
 
   private final Thread thread = Thread.currentThread();
 
-  /** A task keeps one image of a section, which bounds what a long task holds. Own thread only. */
+  /** A task keeps one image of a section until it releases that. Own thread only. */
   private final Map<Section, SectionImage> imagesBySection = new WeakHashMap<>();
 
   private @Nullable Section lastSection;
@@ -45,12 +40,13 @@ public final class SectionReader {
   /** Guarded by {@code this}. */
   private boolean running;
 
-  // What the current task has loaded, and where. Own thread only.
+  // The remaining fields are for the own thread only.
   private long loadedBytes;
-  private @Nullable BlockCache cache;
-  private @Nullable BlockCacheExceededException rejection;
+  private int handledRequestCount;
 
-  private boolean exclusive;
+  /** Is above 1 while the repair of a corrupt block reads other sections. */
+  private int loadDepth;
+
   private @Nullable BlockBuffer blockBuffer;
 
   private SectionReader() {}
@@ -77,8 +73,8 @@ public final class SectionReader {
 
   /**
    * Releases the references of this thread's task, which must have no memory of a section in use. A
-   * long task calls it regularly, because it otherwise retains every section evicted since its
-   * start.
+   * long task calls it regularly, because it otherwise retains evicted sections until the cache is
+   * overfull.
    */
   public static void restartTask() {
     SectionReader reader = getCurrent();
@@ -92,56 +88,48 @@ public final class SectionReader {
     return CURRENT.get();
   }
 
-  /** As {@link #restartTask}, if the task has loaded much. For this reader's thread. */
-  public void restartLargeTask() {
-    if (loadedBytes > LARGE_TASK_BYTES) {
-      restartTask();
-    }
+  /**
+   * Returns a number that changes whenever a read releases memory. What the calling task has got
+   * from {@link Section#loadRange} is valid while this equals its value directly after that call.
+   */
+  public static int getReleaseCount() {
+    // Only the calling thread's own increments matter. Those of others cause a needless lookup.
+    return RELEASE_COUNT.getPlain();
   }
 
   /**
-   * Throws a {@link BlockCacheExceededException} if the task has loaded much, and the cache holds
-   * far more than its capacity. Each call repeats that until the task restarts. For this reader's
-   * thread.
+   * Releases the task's evicted images if {@code cache} has requested it, unless they are small.
+   * The task then loads the blocks that it still needs into new images.
    */
-  public void checkLoadedBytes() {
-    if (loadedBytes > LARGE_TASK_BYTES) {
-      BlockCache loadedCache = requireNonNull(cache);
-      long countedBytes = exclusive ? loadedBytes : loadedCache.getHeldBytes();
-      if (rejection == null && loadedCache.exceedsTolerance(countedBytes) && isRunning()) {
-        rejection = new BlockCacheExceededException(loadedBytes, loadedCache, exclusive);
-      }
-      if (rejection != null) {
-        throw rejection;
-      }
+  void releaseEvictedImages(BlockCache cache) {
+    int requestCount = cache.getReleaseRequestCount();
+    if (requestCount != handledRequestCount && loadDepth == 0) {
+      handledRequestCount = requestCount;
+      releaseImages(takeEvictedImages(cache.getTaskAllowanceBytes()));
     }
   }
 
-  /**
-   * Restarts a task that {@link #checkLoadedBytes} has stopped, and runs {@code work} while no
-   * other thread repeats one. Only its own loads then stop it, so concurrent large searches do not
-   * all fail. {@code waitCheck} runs regularly during the wait, and can end it with an exception.
-   */
-  public <T, X extends Throwable> T repeatExclusively(
-      Runnable waitCheck, ScopedValue.CallableOp<T, X> work) throws X {
-    Semaphore permit = requireNonNull(cache).exclusivePermit;
-    restartTask();
-    try {
-      while (!permit.tryAcquire(WAIT_CHECK_MILLIS, TimeUnit.MILLISECONDS)) {
-        waitCheck.run();
-        restartTask(); // An eviction can have given the task references.
-      }
-    } catch (InterruptedException exception) {
-      throw new IllegalStateException(
-          "a thread that reads a store must not be interrupted", exception);
+  /** Removes the references to evicted images if those exceed {@code allowanceBytes}. */
+  private synchronized List<SectionImage> takeEvictedImages(long allowanceBytes) {
+    long evictedBytes = 0;
+    for (SectionImage image : referencedImages) {
+      evictedBytes += image.isDetached() ? image.getResidentBytes() : 0;
     }
-    exclusive = true;
-    try {
-      return work.call();
-    } finally {
-      exclusive = false;
-      restartTask();
-      permit.release();
+    if (evictedBytes <= allowanceBytes) {
+      return List.of();
+    }
+    List<SectionImage> images = referencedImages.stream().filter(SectionImage::isDetached).toList();
+    referencedImages.removeAll(new HashSet<>(images));
+    return images;
+  }
+
+  private void releaseImages(List<SectionImage> images) {
+    if (!images.isEmpty()) {
+      RELEASE_COUNT.incrementAndGet();
+      imagesBySection.values().removeIf(new HashSet<>(images)::contains);
+      lastSection = null;
+      lastImage = null;
+      images.forEach(SectionImage::releaseReference);
     }
   }
 
@@ -149,9 +137,16 @@ public final class SectionReader {
     return loadedBytes;
   }
 
-  void recordLoad(BlockCache target, long byteCount) {
-    cache = target;
-    loadedBytes += byteCount;
+  /** Loads a block into {@code image}, and releases no reference meanwhile. */
+  void loadBlock(SectionImage image, int blockIndex, int blockLength, Section.BlockReader source)
+      throws IOException {
+    loadDepth++;
+    try {
+      image.loadBlock(blockIndex, blockLength, source);
+    } finally {
+      loadDepth--;
+    }
+    loadedBytes += blockLength;
   }
 
   BlockBuffer getBlockBuffer() {
@@ -203,11 +198,10 @@ public final class SectionReader {
     }
     releasedImages.forEach(SectionImage::releaseReference);
     loadedBytes = 0;
-    rejection = null;
     if (blockBuffer != null) {
       blockBuffer.dropBlock();
     }
-    if (lastSection != null) {
+    if (lastSection != null || !releasedImages.isEmpty()) {
       lastSection = null;
       lastImage = null;
       imagesBySection.clear();

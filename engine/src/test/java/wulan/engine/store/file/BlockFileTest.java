@@ -25,7 +25,6 @@ import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.IndexOutput;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.engineapi.store.ReadFailedException;
 import wulan.runtime.disk.CorruptDataException;
 
@@ -191,71 +190,51 @@ class BlockFileTest {
   }
 
   @Test
-  void stopsATaskThatKeepsFarMoreThanTheCapacityUntilItRestarts() {
-    cache = new BlockCache(1 << 20);
+  void boundsTheMemoryOfATaskThatReadsManyTimesTheCapacity() {
+    cache = new BlockCache(8 << 20);
+    List<Section> sections = List.of(createPatternSection(150), createPatternSection(150));
     SectionReader.runTask(
         () -> {
-          SectionReader reader = SectionReader.getCurrent();
-          for (int count = 0; count < 3; count++) {
-            loadNewSection(20 << 20);
-            reader.checkLoadedBytes();
+          for (long offset = 0; offset < 150 << 20; offset += BLOCK_BYTES) {
+            for (Section section : sections) {
+              assertThat(section.loadRange(offset, 1).get(ValueLayout.JAVA_BYTE, offset))
+                  .isEqualTo((byte) (offset / BLOCK_BYTES));
+              assertThat(cache.getHeldBytes()).isLessThanOrEqualTo(41 << 20);
+            }
           }
-          loadNewSection(20 << 20);
-          assertThatThrownBy(reader::checkLoadedBytes).hasMessageContaining("--block-cache-size");
-
-          reader.restartLargeTask();
-          loadNewSection(20 << 20);
-          reader.checkLoadedBytes();
         });
+    assertThat(cache.getLoadedBytes()).isEqualTo(300 << 20);
   }
 
   @Test
-  void stopsAnExclusiveRepetitionOnlyForItsOwnLoads() {
-    cache = new BlockCache(1 << 20);
-    SectionReader.runTask(
-        () -> {
-          loadNewSection(80 << 20);
-          // This thread keeps the cache beyond its tolerance, while another one is stopped.
-          CompletableFuture.runAsync(
-                  () -> SectionReader.runTask(this::repeatStoppedTask),
-                  task -> new Thread(task).start())
-              .join();
-        });
+  void evictsMoreWhileBlockedTasksKeepEvictedMemory() {
+    cache = new BlockCache(128 << 20);
+    SectionReader.runTask(() -> readInBlockedTasks(3));
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A merge keeps the columns and postings of all its inputs until it ends.",
-      withExceptions = AssertionError.class)
-  void boundsTheBlocksOfATaskThatCannotBeStopped() {
-    cache = new BlockCache(1 << 20);
-    SectionReader.runTask(
-        () -> {
-          for (int count = 0; count < 4; count++) {
-            loadNewSection(20 << 20);
-          }
-          assertThat(cache.exceedsTolerance(cache.getHeldBytes())).isFalse();
-        });
+  /** Each task reads nearly the capacity, and then waits for the next one. */
+  private void readInBlockedTasks(int taskCount) {
+    Section section = createPatternSection(120);
+    for (long offset = 0; offset < section.getLength(); offset += BLOCK_BYTES) {
+      section.loadRange(offset, 1);
+      assertThat(cache.getHeldBytes()).isLessThanOrEqualTo(225 << 20);
+    }
+    if (taskCount > 1) {
+      CompletableFuture.runAsync(
+              () -> SectionReader.runTask(() -> readInBlockedTasks(taskCount - 1)),
+              task -> new Thread(task).start())
+          .join();
+    }
   }
 
-  private void repeatStoppedTask() {
-    SectionReader reader = SectionReader.getCurrent();
-    loadNewSection(20 << 20);
-    assertThatThrownBy(reader::checkLoadedBytes).isInstanceOf(BlockCacheExceededException.class);
-
-    reader.repeatExclusively(
-        () -> {},
-        () -> {
-          loadNewSection(20 << 20);
-          reader.checkLoadedBytes();
-          loadNewSection(50 << 20);
-          return assertThatThrownBy(reader::checkLoadedBytes)
-              .isInstanceOf(BlockCacheExceededException.class);
-        });
-  }
-
-  private void loadNewSection(int length) {
-    TestSections.loadNewSection(cache, length);
+  /** Returns a section of which each block has the lowest byte of its index. */
+  private Section createPatternSection(int mebibytes) {
+    return new Section(
+        "a pattern",
+        (long) mebibytes << 20,
+        cache,
+        (blockIndex, target) -> MemorySegment.ofBuffer(target).fill((byte) blockIndex),
+        false);
   }
 
   /** Reads every section four times, in four threads, and then once more in one. */
