@@ -8,7 +8,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Searches a node whose only permitted search context belongs to a scroll. */
 class CollapseContextLimitTest {
@@ -33,9 +32,6 @@ class CollapseContextLimitTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The readers of inner_hits count toward search.max_open_scroll_context.",
-      withExceptions = AssertionError.class)
   void expandsACollapsedGroupAtTheLimitOfContexts() {
     TestCluster.Response response = cluster.sendRequest("POST", "/cars/_search", COLLAPSED_SEARCH);
 

@@ -417,15 +417,13 @@ public final class LuceneNodeSearcher implements NodeSearcher {
         shards,
         checkDeadline,
         () -> {
-                  List<Shard> confinedShards =
-                      confineShards(
-                          job,
-                          shards,
-                          shard ->
-                              hits.stream()
-                                  .anyMatch(hit -> hit.shardOrdinal() == shard.ordinal()));
-                  return new PageFetch(job, confinedShards, schemas)
-                      .fetchHits(hits, checkDeadline);});
+          List<Shard> confinedShards =
+              confineShards(
+                  job,
+                  shards,
+                  shard -> hits.stream().anyMatch(hit -> hit.shardOrdinal() == shard.ordinal()));
+          return new PageFetch(job, confinedShards, schemas).fetchHits(hits, checkDeadline);
+        });
   }
 
   @Override
@@ -436,20 +434,20 @@ public final class LuceneNodeSearcher implements NodeSearcher {
         shards,
         checkDeadline,
         () -> {
-                  Map<IndexUuid, IndexSearch> searches = new HashMap<>();
-                  List<Shard> confinedShards = confineShards(job, shards, _ -> true);
-                  List<Hit> fetchedHits = new ArrayList<>(hits.size());
-                  for (DeferredHit deferred : hits) {
-                    checkDeadline.run();
-                    Shard shard = findShard(confinedShards, deferred.hit());
-                    fetchedHits.add(
-                        searches
-                            .computeIfAbsent(
-                                shard.id().index(), _ -> new IndexSearch(job, shard, schemas))
-                            .fetchTopHit(shard, deferred));
-                    TaskMemory.reserveBytes(fetchedHits.getLast().estimateContentBytes());
-                  }
-                  return fetchedHits;});
+          Map<IndexUuid, IndexSearch> searches = new HashMap<>();
+          List<Shard> confinedShards = confineShards(job, shards, _ -> true);
+          List<Hit> fetchedHits = new ArrayList<>(hits.size());
+          for (DeferredHit deferred : hits) {
+            checkDeadline.run();
+            Shard shard = findShard(confinedShards, deferred.hit());
+            fetchedHits.add(
+                searches
+                    .computeIfAbsent(shard.id().index(), _ -> new IndexSearch(job, shard, schemas))
+                    .fetchTopHit(shard, deferred));
+            TaskMemory.reserveBytes(fetchedHits.getLast().estimateContentBytes());
+          }
+          return fetchedHits;
+        });
   }
 
   @Override
@@ -462,19 +460,19 @@ public final class LuceneNodeSearcher implements NodeSearcher {
         shards,
         checkDeadline,
         () -> {
-                      List<ScoreStatistics> statistics = new ArrayList<>();
-                      for (List<Shard> indexShards : groupByIndex(shards)) {
-                        IndexSearch search = new IndexSearch(job, indexShards.getFirst(), schemas);
-                        for (Shard shard : confineShards(job, indexShards, _ -> true)) {
-                          checkDeadline.run();
-                          statistics.add(
-                              search
-                                  .createSearcher(shard)
-                                  .collectStatistics(
-                                      search.getScoringQuery(), job.countsLivePostings()));
-                        }
-                      }
-                      return ScoreStatistics.sumStatistics(statistics);});
+          List<ScoreStatistics> statistics = new ArrayList<>();
+          for (List<Shard> indexShards : groupByIndex(shards)) {
+            IndexSearch search = new IndexSearch(job, indexShards.getFirst(), schemas);
+            for (Shard shard : confineShards(job, indexShards, _ -> true)) {
+              checkDeadline.run();
+              statistics.add(
+                  search
+                      .createSearcher(shard)
+                      .collectStatistics(search.getScoringQuery(), job.countsLivePostings()));
+            }
+          }
+          return ScoreStatistics.sumStatistics(statistics);
+        });
   }
 
   /**

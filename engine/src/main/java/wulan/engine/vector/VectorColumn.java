@@ -26,7 +26,10 @@ public interface VectorColumn {
   /** Sets {@code rows[i]} to the row of {@code docs[i]}. These ascend, and each has a row. */
   void findRows(int[] docs, int count, int[] rows);
 
-  /** Returns the bytes of {@code row}, which are valid until the calling thread reads a segment again. */
+  /**
+   * Returns the bytes of {@code row}, which are valid until the calling thread reads a segment
+   * again.
+   */
   MemorySegment loadRow(int row);
 
   /** Returns the center of the {@linkplain CodeEncoder codes}, or null if the column has none. */

@@ -14,9 +14,9 @@ import wulan.engineapi.search.PartialResult;
 import wulan.engineapi.search.ShardSearchRequest;
 import wulan.rest.admin.SettingsJson;
 import wulan.runtime.Json;
+import wulan.runtime.budget.BackgroundBudget;
 import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.memory.NodeMemory;
-import wulan.runtime.budget.BackgroundBudget;
 
 /**
  * With a block cache of no capacity, each read of a section frees the memory of the previous one.
@@ -56,7 +56,12 @@ class BlockReleaseTest {
 
   private SearchedGroup createMergedShard(LuceneStoreProvider provider) throws IOException {
     TypedSearches documents = new TypedSearches(new SplittableRandom(1));
-    SearchedGroup group = new SearchedGroup(provider, schemas, 1, SettingsJson.parseSettings(Json.parseJson(documents.generateSettings()), "index."));
+    SearchedGroup group =
+        new SearchedGroup(
+            provider,
+            schemas,
+            1,
+            SettingsJson.parseSettings(Json.parseJson(documents.generateSettings()), "index."));
     group.addFields(TypedSearches.PROPERTIES);
     for (int segment = 0; segment < 2; segment++) {
       for (int i = 0; i < SEGMENT_DOC_COUNT; i++) {

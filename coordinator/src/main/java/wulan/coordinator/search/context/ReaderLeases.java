@@ -115,7 +115,7 @@ final class ReaderLeases {
     lease.renewing = true;
     long endNanos = requiredEndNanos + RENEWAL_MARGIN_NANOS;
     OpenContext operation =
-        new OpenContext(contextId, Math.max(1, endNanos - lane.scheduler().getNanos()));
+        new OpenContext(contextId, Math.max(1, endNanos - lane.scheduler().getNanos()), false);
     Runnable renewAgain =
         () -> {
           lease.renewing = false;

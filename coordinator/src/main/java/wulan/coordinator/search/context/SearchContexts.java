@@ -177,6 +177,7 @@ public final class SearchContexts {
         scope,
         targets,
         Math.min(timeoutNanos, MAX_OPEN_TIMEOUT_NANOS),
+        /* isTransient= */ true,
         (context, outcome) -> {
           renewPin(context);
           task.addEndListener(_ -> closeContext(context));
@@ -239,10 +240,14 @@ public final class SearchContexts {
       long timeoutNanos,
       Callback<Context> callback) {
     checkKeepAlive(keepAliveNanos);
+    if (getCount() >= Limit.CONTEXT_COUNT.getCount()) {
+      throw ReaderContexts.createLimitFailure();
+    }
     openReaders(
         scope,
         targets,
         timeoutNanos,
+        /* isTransient= */ false,
         (context, outcome) -> {
           if (outcome.failures().isEmpty()) {
             contexts.put(context.id, context);
@@ -261,10 +266,8 @@ public final class SearchContexts {
       SearchScope scope,
       SearchTargets targets,
       long timeoutNanos,
+      boolean isTransient,
       BiConsumer<Context, RoundOutcome> listener) {
-    if (contexts.size() + openingCount >= Limit.CONTEXT_COUNT.getCount()) {
-      throw ReaderContexts.createLimitFailure();
-    }
     Scheduler scheduler = lane.scheduler();
 
     ContextId id =
@@ -276,8 +279,8 @@ public final class SearchContexts {
     // The readers of a node whose response is lost expire, whereas those that are used last until
     // the round has ended and their first renewal has arrived.
     OpenContext operation =
-        new OpenContext(id.number(), timeoutNanos + ReaderLeases.MIN_GRACE_NANOS);
-    openingCount++;
+        new OpenContext(id.number(), timeoutNanos + ReaderLeases.MIN_GRACE_NANOS, isTransient);
+    openingCount += isTransient ? 0 : 1;
     ScatterRound.startRound(
         services,
         new SearchTask(),
@@ -290,7 +293,7 @@ public final class SearchContexts {
             leases::recordOpenResponse),
         services.memory().createResponseBudget(),
         outcome -> {
-          openingCount--;
+          openingCount -= isTransient ? 0 : 1;
           Map<Integer, SearchPeer> peersByOrdinal = new TreeMap<>();
           outcome
               .parts()

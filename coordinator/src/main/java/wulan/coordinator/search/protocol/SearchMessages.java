@@ -76,9 +76,14 @@ public final class SearchMessages {
   /**
    * Keeps the latest readers under {@code contextId}. In a request for the readers of that context,
    * it only renews them.
+   *
+   * @param isTransient whether the readers serve one running search, and so are exempt from the
+   *     limit of contexts
    */
   @TypeId(3)
-  public record OpenContext(long contextId, long keepAliveNanos) implements ShardsOperation {}
+  public record OpenContext(
+      long contextId, long keepAliveNanos, @Since(value = 5, droppable = true) boolean isTransient)
+      implements ShardsOperation {}
 
   /**
    * The answer for every requested shard that is not in {@code failures}, which is keyed by

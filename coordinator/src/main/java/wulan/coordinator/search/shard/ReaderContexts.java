@@ -4,12 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
+import wulan.coordinator.search.protocol.SearchMessages.OpenContext;
 import wulan.engineapi.search.NodeSearcher.Shard;
 import wulan.engineapi.search.NodeSearcher.ShardReader;
 import wulan.runtime.Cancellable;
@@ -32,6 +35,9 @@ public final class ReaderContexts {
 
   private final Scheduler scheduler;
   private final Map<Long, Context> contexts = new LinkedHashMap<>();
+
+  /** The {@link #contexts} that are {@linkplain OpenContext#isTransient transient}. */
+  private final Set<Long> transientIds = new HashSet<>();
 
   /** The contexts that were opened between two refreshes have equal readers, which count once. */
   private final Map<ShardReader, Integer> contextCountsByReader = new HashMap<>();
@@ -60,8 +66,11 @@ public final class ReaderContexts {
    * Adds its own references to {@code shards}. A shard that the context has keeps its reader.
    * Throws a 429 if the readers do not fit.
    */
-  void openContext(long contextId, List<Shard> shards, long keepAliveNanos) {
-    if (contexts.size() >= Limit.CONTEXT_COUNT.getCount() && !contexts.containsKey(contextId)) {
+  void openContext(OpenContext request, List<Shard> shards) {
+    long contextId = request.contextId();
+    if (!request.isTransient()
+        && contexts.size() - transientIds.size() >= Limit.CONTEXT_COUNT.getCount()
+        && !contexts.containsKey(contextId)) {
       throw createLimitFailure();
     }
     long requiredBytes =
@@ -88,7 +97,10 @@ public final class ReaderContexts {
     }
     context.shardsByOrdinal.replaceAll(
         (_, shard) -> shard.withIndex(requireNonNull(newestIndices.get(shard.id().index()))));
-    renewContext(contextId, keepAliveNanos);
+    if (request.isTransient()) {
+      transientIds.add(contextId);
+    }
+    renewContext(contextId, request.keepAliveNanos());
   }
 
   /** Returns the shard with a new reference to its reader, or null if it is not kept. */
@@ -113,6 +125,7 @@ public final class ReaderContexts {
               keepAliveNanos,
               () -> {
                 contexts.remove(contextId);
+                transientIds.remove(contextId);
                 context.shardsByOrdinal.values().forEach(shard -> releaseReader(shard.reader()));
               });
     }

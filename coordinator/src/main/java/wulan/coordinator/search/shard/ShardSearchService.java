@@ -441,7 +441,7 @@ public final class ShardSearchService {
       // The long-lived readers are later than the acquired ones, and can have further fields.
       ShardAcquisition.applyMetadata(shards, clusterView.view().getState());
       try {
-        contexts.openContext(open.contextId(), shards, open.keepAliveNanos());
+        contexts.openContext(open, shards);
       } catch (WulanException failure) {
         failExecution(failure);
         return;

@@ -42,7 +42,7 @@ import wulan.state.settings.Settings;
 class ShardAttemptTrackerTest {
   private static final int SHARD_COUNT = 6;
   private static final long RESULT_BYTES = 100;
-  private static final ShardsOperation OPERATION = new OpenContext(1, 0);
+  private static final ShardsOperation OPERATION = new OpenContext(1, 0, false);
   private static final Failure UNAVAILABLE = SearchFailures.createNoCopy("not readable");
   private static final Failure INVALID =
       WulanException.createIllegalArgument("unmapped").getFailure();

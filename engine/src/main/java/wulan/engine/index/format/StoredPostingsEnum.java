@@ -92,7 +92,8 @@ final class StoredPostingsEnum extends FieldTerms.PlainPostingsEnum {
       } while (buffer[bufferIndex] < target);
     } else {
       int limit = target == doc + 1 ? buffer.length : READ_LENGTH_AFTER_SKIP;
-      bufferLength = entry.docs().readDocs(getMemory(), target, buffer, Math.min(limit, buffer.length));
+      bufferLength =
+          entry.docs().readDocs(getMemory(), target, buffer, Math.min(limit, buffer.length));
       bufferIndex = 0;
       bufferRank = UNKNOWN;
       cancellation.countSteps(bufferLength);
@@ -130,7 +131,8 @@ final class StoredPostingsEnum extends FieldTerms.PlainPostingsEnum {
       positionIndex = getRank() + (repeats.width() == 0 ? 0 : sumRepeatsBefore(getRank()));
     }
     cancellation.countSteps(1);
-    if (positionIndex >= loadedPositionEnd || positionReleaseCount != SectionReader.getReleaseCount()) {
+    if (positionIndex >= loadedPositionEnd
+        || positionReleaseCount != SectionReader.getReleaseCount()) {
       loadedPositionEnd =
           positionIndex + Math.min(LOADED_POSITION_COUNT, positions.length() - positionIndex);
       positionMemory = positions.loadElements(section, positionIndex, loadedPositionEnd);

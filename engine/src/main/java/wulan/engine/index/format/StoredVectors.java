@@ -78,7 +78,12 @@ final class StoredVectors implements VectorColumn {
     for (int i = 0; i < count; i++) {
       long offset = parts.codesOffset() + codeBytes * rows[i];
       MemorySegment.copy(
-          section.loadRange(offset, codeBytes), PackedArray.WORD, offset, target, i * codeWords, codeWords);
+          section.loadRange(offset, codeBytes),
+          PackedArray.WORD,
+          offset,
+          target,
+          i * codeWords,
+          codeWords);
     }
   }
 

@@ -164,9 +164,7 @@ public final class BlockCache {
         section.detachImage(evictedImages);
       }
     }
-    for (int step = 0;
-        step < 2 * sections.size() && getAttachedBytes() > targetBytes;
-        step++) {
+    for (int step = 0; step < 2 * sections.size() && getAttachedBytes() > targetBytes; step++) {
       Section section = sections.get(step % sections.size());
       if (!section.clearReferenced() || step >= sections.size()) {
         section.detachImage(evictedImages);

@@ -68,7 +68,8 @@ public final class Section {
   /**
    * Returns the whole section as read-only native memory that starts at a page boundary. Only the
    * range {@code [offset, offset + byteCount)} is certain to be loaded in it: another call can
-   * return other memory. The result is valid until the calling thread reads any section again, or its task ends. A caller that keeps it longer checks {@link SectionReader#getReleaseCount}.
+   * return other memory. The result is valid until the calling thread reads any section again, or
+   * its task ends. A caller that keeps it longer checks {@link SectionReader#getReleaseCount}.
    *
    * @throws UncheckedIOException if a block is unreadable or corrupt, which has failed the store
    */

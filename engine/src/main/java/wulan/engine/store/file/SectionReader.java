@@ -14,7 +14,8 @@ import wulan.runtime.Unit;
 
 /**
  * The references of one thread to the memory of {@link Section}s. They last until the end of the
- * thread's current task, or until one of its reads finds the {@link BlockCache} overfull. So that memory must not be passed to another task or thread.
+ * thread's current task, or until one of its reads finds the {@link BlockCache} overfull. So that
+ * memory must not be passed to another task or thread.
  *
  * <p>A thread that reads a store runs tasks, by {@link #runTask} or in a {@link SectionReaderPool}.
  * Outside of a task, its references never end, and it gets none to a preloaded section: a read
