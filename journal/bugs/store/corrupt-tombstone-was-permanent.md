@@ -14,4 +14,4 @@ Accepting a write or a delete before the expiry was rejected, because a late eve
 **Cost.** Until `index.gc_deletes` has passed, requests that need the tombstone still fail, and two segments with lost tombstones are not merged with each other.
 A corrupt record of job cursors looks like a tombstone and expires like one, so a job that has not written to the shard for that long has no cursor there.
 
-**Tests.** `LostTombstoneTest` and `CorruptStoreTest.corruptTombstoneRefusesWritesOfItsIdUntilItHasExpired`.
+**Tests.** `LostTombstoneTest` and `CorruptStoreTest.lostTombstoneRefusesWritesOfItsIdUntilItHasExpired`.

@@ -1,5 +1,6 @@
 package wulan.replication;
 
+import wulan.engineapi.store.StoredDocument;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wulan.replication.ShardFixture.SHARD;
 
@@ -93,10 +94,8 @@ final class LostDocumentRetentionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Copies with different lost documents are not repaired from each other.",
-      withExceptions = AssertionError.class)
   void repairsCopiesWithDifferentLostDocuments() {
+    fixture.finalizeUpgrade();
     fixture.putDocument("other", "1");
     fixture.refreshShard();
     primary.getStore().markDocumentLost("lost");
@@ -105,6 +104,48 @@ final class LostDocumentRetentionTest {
     fixture.runForMillis(60_000);
 
     assertThat(primary.getStore().listLostDocuments()).isEmpty();
+    assertThat(primary.getStore().getAppliedDocuments().get("lost").version()).isOne();
+    assertThat(primary.getStore().getAppliedDocuments().get("lost").seqNo()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repairsALostDocumentFromUnassignedFiles(boolean returnsBeforeTheLoss) {
+    fixture.finalizeUpgrade();
+    unassignReplica();
+    if (returnsBeforeTheLoss) {
+      oldReplica.startNode();
+      fixture.runForMillis(60_000);
+    }
+    StoredDocument original = primary.getStore().getAppliedDocuments().get("lost");
+
+    primary.getStore().markDocumentLost("lost");
+    fixture.runForMillis(1000);
+    if (!returnsBeforeTheLoss) {
+      oldReplica.startNode();
+    }
+    fixture.runForMillis(10_000);
+
+    assertThat(primary.getStore().listLostDocuments()).isEmpty();
+    assertThat(primary.getStore().getAppliedDocuments().get("lost"))
+        .usingRecursiveComparison()
+        .ignoringFields("seqNo", "elapsedMillis")
+        .isEqualTo(original);
+  }
+
+  @Test
+  void repairsNoDocumentFromAnEarlierVersion() {
+    fixture.finalizeUpgrade();
+    unassignReplica();
+    fixture.putDocument("lost", "2");
+    fixture.refreshShard();
+    primary.getStore().markDocumentLost("lost");
+
+    oldReplica.startNode();
+    fixture.runForMillis(60_000);
+
+    assertThat(primary.getStore().listLostDocuments()).containsExactly("lost");
+    assertThat(recovery.listFiles(oldReplica)).isNotEmpty();
   }
 
   private void unassignReplica() {

@@ -1,5 +1,7 @@
 package wulan.server;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -268,40 +270,60 @@ class CorruptStoreTest {
     assertBothCopiesAnswer();
   }
 
-  @Test
-  void aDocumentSurvivesIfTheOtherCopyHasAnotherCorruptDocument() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copiesWithDifferentCorruptDocumentsAreRepairedFromEachOther(boolean primaryFailsFirst)
+      throws Exception {
     int primary = createIndex(1);
     rollOverWal();
-    corruptFile(primary, SOURCE_42, 12, 1);
+    // The range includes the end of the record's header.
+    Path primaryFile = corruptFile(primary, SOURCE_42, -3, 8);
     Path replicaFile = corruptFile(1 - primary, createSource(7), 12, 1);
 
-    cluster.sendOk(1 - primary, "GET", "/ads/_search?q=title:7&preference=_local", null);
-    Thread.sleep(Duration.ofSeconds(5));
-    assertThat(replicaFile).exists();
-
-    // A restarted copy catches up and replaces the primary, whose corruption is known.
-    for (int id : List.of(42, 7)) {
-      int node = id == 42 ? 1 - primary : primary;
-      cluster.stopNode(node);
-      cluster.startNode(node);
-      String path = "/ads/_doc/" + id;
-      TestCluster.waitUntil(
-          () -> cluster.sendRequest("GET", path, null).body().contains(createSource(id)));
-      cluster.sendOk("PUT", path, createSource(id));
+    if (primaryFailsFirst) {
+      cluster.sendOk("GET", "/ads/_doc/42", null);
+    } else {
+      cluster.sendOk(1 - primary, "GET", "/ads/_search?q=title:7&preference=_local", null);
     }
-    cluster.waitForGreen();
-    assertBothCopiesAnswer();
+
+    assertCopyIsRebuilt(primaryFailsFirst ? primaryFile : replicaFile);
+    for (int id : List.of(42, 7)) {
+      assertThat(cluster.sendOk("GET", "/ads/_doc/" + id, null).path("_version").asInt()).isOne();
+    }
   }
 
   @Test
-  void corruptTombstoneRefusesWritesOfItsIdUntilItHasExpired() throws Exception {
+  void corruptTombstoneStillRefusesLateEventsAndAcceptsNewOnes() throws Exception {
+    int primary = createIndex(0);
+    cluster.sendRequest("DELETE", "/ads/_doc/sold1?version=9&version_type=external", null);
+    cluster.sendOk("POST", "/ads/_forcemerge?max_num_segments=1", null);
+    corruptFile(primary, "\5sold1\0\0", -8, 12);
+
+    String event = "/ads/_doc/sold1?version_type=external&version=";
+    assertThat(cluster.sendRequest("PUT", event + 8, "{}").status()).isEqualTo(409);
+    assertThat(cluster.sendRequest("GET", "/ads/_doc/sold1", null).status()).isEqualTo(404);
+    String reindex = "{'source':{'index':'ads'},'dest':{'index':'copy'}}".replace('\'', '"');
+    assertThat(cluster.sendOk("POST", "/_reindex", reindex).path("created").asInt())
+        .isEqualTo(DOCUMENT_COUNT);
+    cluster.sendOk("PUT", event + 10, "{}");
+    cluster.waitForGreen();
+  }
+
+  @Test
+  void lostTombstoneRefusesWritesOfItsIdUntilItHasExpired() throws Exception {
     int primary = createIndex(0);
     for (String id : List.of("sold1", "sold2")) {
       cluster.sendRequest("DELETE", "/ads/_doc/" + id + "?version=9&version_type=external", null);
     }
+    cluster.sendOk(
+        "POST",
+        "/ads/_bulk",
+        IntStream.range(0, 200)
+            .mapToObj("{\"delete\":{\"_id\":\"%0500d\",\"version\":1,\"version_type\":\"external\"}}\n"::formatted)
+            .collect(Collectors.joining()));
     cluster.sendOk("POST", "/ads/_forcemerge?max_num_segments=1", null);
-    // The range extends into the header of the second tombstone.
-    corruptFile(primary, "\5sold1\0\0", 1, 20);
+    // The range is longer than the parity, which therefore restores neither of the two.
+    corruptFile(primary, "\5sold1\0\0", 1, 70_000);
     cluster.sendOk("POST", "/ads/_forcemerge?max_num_segments=1", null);
     cluster.sendOk("PUT", "/ads/_doc/7", createSource(7));
     String lateEvent = "/ads/_doc/sold1?version=8&version_type=external";

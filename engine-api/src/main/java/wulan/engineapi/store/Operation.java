@@ -145,6 +145,25 @@ public record Operation(
         history);
   }
 
+  /** Returns this operation at a later position of its shard's log. */
+  public Operation withPosition(long newPrimaryTerm, long newSeqNo, long newElapsedMillis) {
+    return new Operation(
+        newPrimaryTerm,
+        newSeqNo,
+        id,
+        routing,
+        version,
+        source,
+        mappingVersion,
+        wallMillis,
+        externalVersion,
+        newElapsedMillis,
+        omittedValues,
+        externalWrite,
+        marker,
+        history);
+  }
+
   /** Returns this operation with other values of the components of format versions 3 and 4. */
   public Operation withVersionDetails(
       boolean newExternalWrite,

@@ -1,5 +1,6 @@
 package wulan.engineapi.store;
 
+import java.util.SortedMap;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -225,12 +226,18 @@ public interface ShardStore extends Closeable {
 
   /**
    * First rewrites the files that are known to fail their checksums. A sole copy records their
-   * corrupt documents as lost; see {@link LostDocumentException}. Any other copy then throws.
+   * corrupt documents as lost, and those that have been unreadable for 30 s; see {@link LostDocumentException}. Any other copy then throws.
    */
   PinnedCommit pinLastCommit() throws IOException;
 
   /** Returns the IDs of the live documents that are lost, as of all applied operations. */
   List<String> listLostDocuments() throws IOException;
+
+  /**
+   * Returns the sequence number of each live document that is lost, or that is corrupt or unreadable
+   * in a file with a {@link Fault}. It reads those files.
+   */
+  SortedMap<String, Long> listDamagedDocuments() throws IOException;
 
   /**
    * Returns false if no file lists a loss, or if {@link #listLostDocuments} has found none of them

@@ -47,6 +47,12 @@ public interface ShardStoreProvider {
    */
   @Nullable StoreSummary describeStore(ShardId shardId) throws IOException;
 
+  /**
+   * Returns the write {@code seqNo} of the document {@code id} with its whole source, or null if no
+   * file has it intact. The store can be open, closed, damaged or in a recovery.
+   */
+  @Nullable Operation findIntactDocument(ShardId shardId, String id, long seqNo) throws IOException;
+
   FileReceiver openFileReceiver(ShardId shardId) throws IOException;
 
   /** Starts to replace a closed store by one from a snapshot. */

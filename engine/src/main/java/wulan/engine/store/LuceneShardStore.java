@@ -1,5 +1,6 @@
 package wulan.engine.store;
 
+import java.util.SortedMap;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -45,6 +46,7 @@ public final class LuceneShardStore implements ShardStore {
   private final StoreState state;
   private final StoreHealth health;
   private final LostDocuments lostDocuments;
+  private final RetainedCommits retainedCommits;
   private final RecordLookup lookup;
   private final RetentionLeases leases = new RetentionLeases();
   private final FilterStatistics filterStatistics =
@@ -90,6 +92,7 @@ public final class LuceneShardStore implements ShardStore {
     }
     health = state.getHealth();
     lostDocuments = new LostDocuments(state);
+    retainedCommits = new RetainedCommits(files.getDirectory(), state, commits, lostDocuments);
     lookup = new RecordLookup(state);
     TailUsage usage = nodeMaintenance.createUsage();
     compactor =
@@ -110,6 +113,7 @@ public final class LuceneShardStore implements ShardStore {
             commits,
             compactor,
             collector,
+            retainedCommits,
             nodeMaintenance.getBudget(),
             this::commitRepair);
     maintenance =
@@ -248,7 +252,9 @@ public final class LuceneShardStore implements ShardStore {
 
   @Override
   public Commit commitStore(Supplier<byte[]> metadata) throws IOException {
-    return committer.commitStore(metadata);
+    Commit commit = committer.commitStore(metadata);
+    retainedCommits.deleteObsoleteCommits();
+    return commit;
   }
 
   @Override
@@ -285,6 +291,11 @@ public final class LuceneShardStore implements ShardStore {
   @Override
   public List<String> listLostDocuments() throws IOException {
     return lostDocuments.listIds();
+  }
+
+  @Override
+  public SortedMap<String, Long> listDamagedDocuments() throws IOException {
+    return new DamagedDocuments(state, files.getDirectory()).listDocuments(listLostDocuments());
   }
 
   @Override

@@ -1,5 +1,10 @@
 package wulan.engine.store;
 
+import wulan.engineapi.store.ReadFailedException;
+import wulan.engineapi.store.CorruptRecordException;
+import wulan.engineapi.source.ValueSelector;
+import wulan.engineapi.store.Operation;
+import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
@@ -279,6 +284,33 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
     } catch (IOException exception) {
       throw classifyFailure(shardId, exception);
     }
+  }
+
+  @Override
+  public @Nullable Operation findIntactDocument(ShardId shardId, String id, long seqNo)
+      throws IOException {
+    ShardDirectory shardDirectory = resolveShard(shardId);
+    List<Path> commitPaths = new ArrayList<>(shardDirectory.listRetainedCommits());
+    LuceneShardStore store = openStores.get(shardId);
+    Path storePath = shardDirectory.findStorePath();
+    if (store != null) {
+      try {
+        Operation latest = store.readOperation(id, ValueSelector.ALL);
+        if (latest != null && latest.seqNo() == seqNo && !latest.isDelete()) {
+          return latest;
+        }
+      } catch (CorruptRecordException | ReadFailedException _) {
+        // The last commit can have the input of a merge whose result is damaged.
+      }
+    }
+    if (storePath != null) {
+      commitPaths.add(storePath);
+    }
+    return commitPaths.stream()
+        .map(path -> CommitLookup.findDocument(path, cache, id, seqNo))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 
   private List<OrderInheritance.Model> listOrderModels(ShardId shardId) {

@@ -1,5 +1,6 @@
 package wulan.engine.store;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -236,8 +237,13 @@ final class SegmentCompactor {
 
   /** Replaces one damaged segment; see {@link SegmentCopier}. Returns false if there is none. */
   boolean copyDamagedSegment() throws IOException {
+    return copySegment(segment -> segment.getDamage() != null);
+  }
+
+  /** Like {@link #copyDamagedSegment}, for a segment that {@code needsCopy}. */
+  boolean copySegment(Predicate<DiskSegment> needsCopy) throws IOException {
     return rewriteSegments(
-        SegmentCompactor::selectDamagedSegment,
+        views -> selectCopiedSegment(views, needsCopy),
         (checkpoint, range) -> {
           SegmentView input = checkpoint.views().get(range.from());
           files.checkFreeSpace(input.content().sizeBytes() / 4 * 5, "a copy of a segment");
@@ -251,10 +257,10 @@ final class SegmentCompactor {
         });
   }
 
-  private static @Nullable Range selectDamagedSegment(List<SegmentView> views) {
+  private static @Nullable Range selectCopiedSegment(List<SegmentView> views, Predicate<DiskSegment> needsCopy) {
     for (int index = 0; index < views.size(); index++) {
       DiskSegment segment = (DiskSegment) views.get(index).segment();
-      if (segment.getDamage() != null && !segment.isLayout2()) {
+      if (needsCopy.test(segment) && !segment.isLayout2()) {
         return new Range(index, index + 1);
       }
     }

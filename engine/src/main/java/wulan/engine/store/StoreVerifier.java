@@ -1,5 +1,9 @@
 package wulan.engine.store;
 
+import wulan.engineapi.store.ReadFailedException;
+import java.util.stream.Collectors;
+import java.util.HashSet;
+import java.util.Set;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -38,6 +42,7 @@ record StoreVerifier(
     CommitFiles commits,
     SegmentCompactor compactor,
     ValueCollector collector,
+    RetainedCommits retainedCommits,
     BackgroundBudget budget,
     IORunnable recommit) {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreVerifier.class);
@@ -75,16 +80,24 @@ record StoreVerifier(
 
   /**
    * Makes the files readable and match their checksums again. Throws if a live document is
-   * unreadable, or if it is corrupt and {@code lossPolicy} does not record it as lost.
+   * corrupt or unreadable, unless {@code lossPolicy} records it as lost. An unreadable one is
+   * recorded only once its read error is persistent.
    */
   void rewriteDamagedFiles(LossPolicy lossPolicy) throws IOException {
     boolean recordsLosses = lossPolicy == LossPolicy.ALL;
     directory.getUnreadableRanges().retryReads(directory);
     if (directory.getUnreadableRanges().findDescription() != null) {
-      while (rewriteSegment(lossPolicy, DiskSegment::hasUnreadableRange)) {
-        recommit.run();
+      try {
+        while (rewriteSegment(lossPolicy, DiskSegment::hasUnreadableRange)) {
+          recommit.run();
+        }
+        collector.rewriteUnreadableFiles(false, createPacer(WorkClass.URGENT));
+      } catch (ReadFailedException exception) {
+        if (!recordsLosses || listPersistentlyUnreadableFiles().isEmpty()) {
+          throw exception;
+        }
+        retainedCommits.retainLastCommit(this::recordUnreadableDocuments);
       }
-      collector.rewriteUnreadableFiles(createPacer(WorkClass.URGENT));
       recommit.run();
     }
     for (String damage; (damage = state.peekSegments().findDamage()) != null; recommit.run()) {
@@ -94,6 +107,27 @@ record StoreVerifier(
           && state.peekSegments().findDamage() != null) {
         throw new CorruptRecordException(damage);
       }
+    }
+  }
+
+  private Set<String> listPersistentlyUnreadableFiles() {
+    return commits.getLastFileNames().stream()
+        .filter(name -> directory.getUnreadableRanges().isPersistent(directory, name))
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
+  /** The segments go first, because the collection of values reads every record header. */
+  private void recordUnreadableDocuments(List<String> retainedNames) throws IOException {
+    Set<String> names = new HashSet<>(listPersistentlyUnreadableFiles());
+    names.retainAll(retainedNames);
+    directory.getUnreadableRanges().setZeroFilledFiles(names);
+    try {
+      while (compactor.copySegment(segment -> names.contains(segment.getName()))) {
+        recommit.run();
+      }
+      collector.rewriteUnreadableFiles(true, createPacer(WorkClass.URGENT));
+    } finally {
+      directory.getUnreadableRanges().setZeroFilledFiles(Set.of());
     }
   }
 

@@ -144,10 +144,13 @@ final class ValueCollector {
     return compactFiles(1, usage -> usage.file.getDamage() != null, recordsLosses, pacer);
   }
 
-  /** Rewrites the files that have an unreadable range, which fails if a live value is in it. */
-  void rewriteUnreadableFiles(Pacer pacer) throws IOException {
+  /**
+   * Rewrites the files that have an unreadable range. That fails if a live value is in it, unless
+   * it {@code recordsLosses} and the file's reads are filled with zeros.
+   */
+  void rewriteUnreadableFiles(boolean recordsLosses, Pacer pacer) throws IOException {
     if (state.peekSegments().getValues().getFiles().stream().anyMatch(this::hasUnreadableRange)) {
-      compactFiles(1, usage -> hasUnreadableRange(usage.file), false, pacer);
+      compactFiles(1, usage -> hasUnreadableRange(usage.file), recordsLosses, pacer);
     }
   }
 

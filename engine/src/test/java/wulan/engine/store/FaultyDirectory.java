@@ -1,5 +1,6 @@
 package wulan.engine.store;
 
+import org.jspecify.annotations.Nullable;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -19,9 +20,15 @@ import wulan.engine.store.file.StoreDirectory;
 
 /** Counts a store's I/O, and injects read errors, a full disk, and a crash with a power loss. */
 final class FaultyDirectory extends StoreDirectory {
+  record FileOffset(String name, long offset) {}
+
   /** Whether a read of a file at an offset fails. */
   volatile BiPredicate<String, Long> isUnreadable = (_, _) -> false;
 
+  /** Each read that includes this byte fails. */
+  volatile @Nullable FileOffset unreadableByte;
+
+  volatile long nanos;
   volatile boolean failsWrites;
   volatile boolean failsCreations;
   volatile long usableBytes = Long.MAX_VALUE;
@@ -105,7 +112,12 @@ final class FaultyDirectory extends StoreDirectory {
   @Override
   public int readFile(String name, FileChannel channel, ByteBuffer target, long offset)
       throws IOException {
-    if (isUnreadable.test(name, offset)) {
+    FileOffset bad = unreadableByte;
+    if (isUnreadable.test(name, offset)
+        || (bad != null
+            && bad.name.equals(name)
+            && bad.offset >= offset
+            && bad.offset < offset + target.remaining())) {
       throw new IOException("Input/output error");
     }
     readCountsByPrefix.merge(name.split("-")[0], 1L, Long::sum);
@@ -138,6 +150,11 @@ final class FaultyDirectory extends StoreDirectory {
   public synchronized void deleteFile(String name) throws IOException {
     countStep();
     super.deleteFile(name);
+  }
+
+  @Override
+  public long getNanos() {
+    return nanos;
   }
 
   @Override

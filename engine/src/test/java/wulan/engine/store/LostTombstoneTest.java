@@ -1,5 +1,6 @@
 package wulan.engine.store;
 
+import wulan.runtime.budget.BackgroundBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,7 +22,7 @@ import wulan.engineapi.store.ShardStore;
 import wulan.engineapi.store.StoreRefusedException;
 import wulan.state.index.IndexMetadata;
 
-/** A tombstone of a shard's only in-sync copy is corrupt. Operations are a second apart. */
+/** A tombstone of a shard's only in-sync copy is corrupt, and its segment of format version 4 has no parity for it. Operations are a second apart. */
 class LostTombstoneTest {
   private static final IndexMetadata WITHOUT_RETENTION =
       TestIndices.createIndex(ListingHistory.PROPERTIES, "index.gc_deletes", "0s");
@@ -33,7 +34,14 @@ class LostTombstoneTest {
 
   @BeforeEach
   void createStore(@TempDir Path root) throws IOException {
-    provider = TestIndices.createProvider(root, path -> directory = new FaultyDirectory(path));
+    StoreMaintenance maintenance =
+        new StoreMaintenance(
+            new StoreLimits(512 << 20, 64 << 20, 2048, 2048, 256 << 20, TestIndices.VALUE_FILE_BYTES),
+            () -> 4,
+            new BackgroundBudget(System::nanoTime));
+    provider =
+        new LuceneStoreProvider(
+            root, TestIndices.SCHEMAS, maintenance, path -> directory = new FaultyDirectory(path));
     store = provider.openStore(SHARD_ID, INDEX);
   }
 
@@ -134,17 +142,6 @@ class LostTombstoneTest {
     store.forceMerge(1);
     assertThat(store.getDocument("sold1", false)).isNull();
     assertThat(store.getDocument("sold2", false)).isNull();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A corrupt tombstone fails each write of its ID until it expires.",
-      withExceptions = AssertionError.class)
-  void aWriteFindsTheVersionThatItReplaces() throws IOException {
-    applyOperation(INDEX, "sold1", null);
-    corruptTombstone("sold1");
-
-    assertThatCode(() -> store.findReplacedVersion("sold1")).doesNotThrowAnyException();
   }
 
   private void assertLost(String id) {

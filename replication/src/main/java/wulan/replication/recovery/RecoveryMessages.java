@@ -1,5 +1,6 @@
 package wulan.replication.recovery;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import wulan.engineapi.store.Operation;
 import wulan.engineapi.store.StoreFile;
@@ -83,4 +84,15 @@ public final class RecoveryMessages {
   /** Every in-sync copy has the operations of {@code terms} up to {@code commitPoint}. */
   @TypeId(6476)
   public record CommittedHistory(TermHistory terms, long commitPoint) implements Message {}
+
+  /** Asks any node for the write {@code seqNo} of a document that the primary cannot read. */
+  @TypeId(6477)
+  @Since(5)
+  public record FetchDocument(ShardId shardId, String id, long seqNo)
+      implements Request<FetchedDocument> {}
+
+  /** {@code operation} has its whole source. It is null if the node lacks it intact. */
+  @TypeId(6478)
+  @Since(5)
+  public record FetchedDocument(@Nullable Operation operation) implements Message {}
 }

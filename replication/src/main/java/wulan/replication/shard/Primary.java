@@ -1,5 +1,6 @@
 package wulan.replication.shard;
 
+import wulan.replication.recovery.DocumentRepair;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,6 +47,7 @@ public final class Primary {
   public final ReplicationGroup group;
   final WritePipeline writes;
   public final RecoverySource recoveries;
+  final DocumentRepair repair;
   final ShardScanner scanner;
 
   private final ReplicationContext context;
@@ -65,6 +67,7 @@ public final class Primary {
     this.store = store;
     this.writes = new WritePipeline(context, group, store, () -> handOverTo(successorAllocationId));
     this.recoveries = new RecoverySource(context, group, store);
+    this.repair = new DocumentRepair(context, group, store, writes);
     this.scanner = new ShardScanner(context, group, store);
   }
 
@@ -91,6 +94,7 @@ public final class Primary {
     group.handleTick();
     writes.refuseExpired(nowNanos, "timed out waiting for the in-sync copies or the store");
     recoveries.handleTick();
+    repair.handleTick();
     handOverTo(successorAllocationId);
   }
 

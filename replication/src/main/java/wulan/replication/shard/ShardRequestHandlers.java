@@ -1,5 +1,6 @@
 package wulan.replication.shard;
 
+import wulan.replication.recovery.DocumentRepair;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -88,9 +89,14 @@ public final class ShardRequestHandlers {
         (_, request, reply) -> requireSource(request.header()).readChunk(request, reply));
     rpc.registerHandler(
         RecoveryMessages.FetchHistory.class,
-        (sender, request, reply) ->
-            requireSource(request.shardId(), request.primaryTerm())
-                .fetchHistory(sender.id(), request, reply));
+        (sender, request, reply) -> {
+          Primary primary = requirePrimary(request.shardId(), request.primaryTerm());
+          primary.repair.addSource(sender);
+          primary.recoveries.fetchHistory(sender.id(), request, reply);
+        });
+    rpc.registerHandler(
+        RecoveryMessages.FetchDocument.class,
+        (_, request, reply) -> DocumentRepair.fetchLocally(context, request, reply));
   }
 
   private void handleStreamMessage(NodeIdentity sender, StreamMessage message) {
@@ -345,17 +351,17 @@ public final class ShardRequestHandlers {
   }
 
   private RecoverySource requireSource(StreamMessage.Header header) {
-    return requireSource(header.shardId(), header.primaryTerm());
+    return requirePrimary(header.shardId(), header.primaryTerm()).recoveries;
   }
 
-  private RecoverySource requireSource(ShardId shardId, long primaryTerm) {
+  private Primary requirePrimary(ShardId shardId, long primaryTerm) {
     LocalCopy copy = copies.findCopy(shardId);
     Primary primary = copy == null ? null : copy.getPrimary();
     if (primary == null || primary.group.primaryTerm != primaryTerm) {
       throw ShardFailures.createNotPrimary(shardId, "term " + primaryTerm + " has ended")
           .toException();
     }
-    return primary.recoveries;
+    return primary;
   }
 
   private void awaitPrimary(

@@ -154,6 +154,9 @@ final class OperationBuilder {
   }
 
   @Nullable WriteResult resolveItem(WriteItem requested, int itemIndex) throws IOException {
+    if (write.repairedOperation != null) {
+      return resolveRepair(requested, write.repairedOperation);
+    }
     WriteItem item =
         jobScript != null && requested.action() instanceof WriteItem.Update
             ? new WriteItem(
@@ -167,6 +170,16 @@ final class OperationBuilder {
         new Target(
             item, itemIndex, records.readReplacedRecord(item.id(), head, getNextSeqNo()), null),
         head);
+  }
+
+  /** An earlier primary has validated {@code original}, so today's limits do not apply to it. */
+  private WriteResult resolveRepair(WriteItem item, Operation original) throws IOException {
+    long seqNo = getNextSeqNo();
+    checkCondition(new Target(item, 0, records.readReplacedRecord(item.id(), null, seqNo), null));
+    Operation operation = original.withPosition(shard.primaryTerm(), seqNo, shard.elapsedMillis());
+    addOperation(operation, 0, true);
+    return ItemResults.createSuccess(
+        item, Kind.UPDATED, StoredDocument.fromOperation(operation, false));
   }
 
   /**
@@ -485,10 +498,14 @@ final class OperationBuilder {
                       .omitValuesOf(previousHead.getPartialSource())
                       .restoreValuesFrom(ItemResults.selectReturnedValues(item), source));
     }
+    addOperation(operation, itemIndex, existed);
+    return result;
+  }
+
+  private void addOperation(Operation operation, int itemIndex, boolean existed) {
     budget.addIndexingBytes(documents.estimateIndexingBytes(index, operation));
     entries.add(new LogEntry(operation, write.call.requestId, itemIndex, existed));
     records.addOperation(operation);
-    return result;
   }
 
   private DocumentVersions computeVersions(Target target) {

@@ -1,5 +1,11 @@
 package wulan.replication.write;
 
+import wulan.api.write.RefreshPolicy;
+import wulan.runtime.Ids;
+import wulan.engineapi.store.Operation;
+import wulan.replication.group.ReplicationGroup;
+import wulan.replication.ReplicationContext;
+import static java.util.Objects.requireNonNull;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +32,9 @@ public final class PendingWrite {
   WriteRequest.Shard request;
   long bytes;
   long arrivalNanos;
+
+  /** The earlier write that the only item logs again, with the same versions; otherwise null. */
+  @Nullable Operation repairedOperation;
 
   private boolean started;
 
@@ -74,6 +83,40 @@ public final class PendingWrite {
     this.bytes = estimateBytes(request);
     this.knownResults = new WriteResult[request.items().size()];
     this.onOutcome = onOutcome;
+  }
+
+  /** Returns a write that logs {@code original} again, if that is still its ID's latest write. */
+  public static PendingWrite createRepair(
+      ReplicationContext context,
+      ReplicationGroup group,
+      Operation original,
+      long timeoutNanos,
+      Consumer<WriteResponse.Outcome> onOutcome) {
+    WriteItem item =
+        new WriteItem(
+            original.id(),
+            original.routing(),
+            new WriteItem.Index(requireNonNull(original.source())),
+            new WriteItem.IfSeqNo(original.seqNo(), original.primaryTerm()));
+    WriteRequest.Shard shard =
+        new WriteRequest.Shard(group.shardId, group.primaryTerm, 0, false, -1, List.of(item));
+    long stateVersion = context.clusterView.getState().version();
+    WriteCall call =
+        new WriteCall(
+            new WriteRequest(
+                Ids.generateId(context.scheduler.getRandom()),
+                stateVersion,
+                timeoutNanos,
+                RefreshPolicy.NONE,
+                1,
+                false,
+                List.of(shard)),
+            new AttemptTable.Origin(context.identity.bootId(), Long.MAX_VALUE, stateVersion),
+            context.scheduler.getNanos() + timeoutNanos,
+            context.memory.createResponseBudget());
+    PendingWrite write = new PendingWrite(call, shard, onOutcome);
+    write.repairedOperation = original;
+    return write;
   }
 
   /**

@@ -356,6 +356,18 @@ public final class MemoryStore implements ShardStore {
   }
 
   @Override
+  public SortedMap<String, Long> listDamagedDocuments() {
+    SortedMap<String, Long> seqNosById = new TreeMap<>();
+    listLostDocuments().forEach(id -> seqNosById.put(id, documents.get(id).seqNo()));
+    return seqNosById;
+  }
+
+  /** Returns null for a lost document. */
+  @Nullable Operation findIntactDocument(String id) {
+    return listLostDocuments().contains(id) ? null : documents.get(id);
+  }
+
+  @Override
   public boolean mayHaveLostDocuments() {
     return !listLostDocuments().isEmpty();
   }

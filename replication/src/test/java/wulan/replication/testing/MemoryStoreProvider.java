@@ -134,6 +134,18 @@ public class MemoryStoreProvider implements ShardStoreProvider {
   }
 
   @Override
+  public @Nullable Operation findIntactDocument(ShardId shardId, String id, long seqNo)
+      throws IOException {
+    MemoryStore store = openStores.get(shardId);
+    Content content = store == null ? getCommitFile(shardId).readRecord() : null;
+    Operation latest =
+        store != null
+            ? store.findIntactDocument(id)
+            : content == null ? null : content.documents().get(id);
+    return latest != null && latest.seqNo() == seqNo && !latest.isDelete() ? latest : null;
+  }
+
+  @Override
   public FileReceiver openFileReceiver(ShardId shardId) {
     checkClosed(shardId);
     return new MemoryFileReceiver(this, shardId, incoming);

@@ -17,6 +17,12 @@ public enum Feature {
   /** No sector of a segment file has both a part of the index and a record. */
   ALIGNED_RECORDS(5),
 
+  /** A segment file has the parity of its tombstones. */
+  TOMBSTONE_PARITY(5),
+
+  /** A primary can ask other nodes for an intact version of a damaged document. */
+  DOCUMENT_REPAIRS(5),
+
   /** The {@code cardinality} aggregation gives a double the hash of an equal long. */
   INTEGRAL_DOUBLE_HASHES(5),
 

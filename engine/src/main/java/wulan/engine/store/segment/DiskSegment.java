@@ -63,6 +63,7 @@ public final class DiskSegment extends Segment {
   private final ReferenceCount references;
   private final Set<Long> lostRecords;
   private final int lostTombstoneCount;
+  private final TombstoneParity tombstoneParity = new TombstoneParity(this);
 
   /** The IDs of corrupt writes by record, because finding one scans all IDs of the index. */
   private final Map<Integer, String> corruptIds = new ConcurrentHashMap<>();
@@ -204,6 +205,7 @@ public final class DiskSegment extends Segment {
       blocks.preloadSections(
           name ->
               !name.equals(SegmentLayout.PADDING_SECTION)
+                  && !name.equals(TombstoneParity.SECTION)
                   && (includesIndex || !name.equals(SegmentLayout.INDEX_SECTION)));
       cachedRecords.preloadFrames();
     }
@@ -480,7 +482,17 @@ public final class DiskSegment extends Segment {
     int length = getRecordLength(record);
     HeadDictionary headDictionary = includeHead ? readDictionary() : null;
     try {
-      return decodeRecord(source, offset, length, includeHead, headDictionary);
+      try {
+        return decodeRecord(source, offset, length, includeHead, headDictionary);
+      } catch (CorruptDataException | ReadFailedException exception) {
+        byte[] restored = restoreTombstone(record);
+        if (restored == null) {
+          throw exception;
+        } else if (exception instanceof CorruptDataException) {
+          damage = "a tombstone is corrupt: %s in %s".formatted(exception.getMessage(), file);
+        }
+        return decodeRecord((_, _) -> restored, 0, length, includeHead, null);
+      }
     } catch (CorruptDataException exception) {
       boolean isTombstone = getDoc(record) == NONE;
       String description = exception.getMessage() + " in " + file;
@@ -498,6 +510,11 @@ public final class DiskSegment extends Segment {
       throw new CorruptRecordException(
           isTombstone ? description + "; " + TOMBSTONE_REMEDY : description);
     }
+  }
+
+  /** Returns the verified bytes of {@code record} from the {@link TombstoneParity}, or null. */
+  byte @Nullable [] restoreTombstone(int record) throws IOException {
+    return tombstoneParity.restoreRecord(record);
   }
 
   /** Returns the ID that the index has for a corrupt write, or null. */

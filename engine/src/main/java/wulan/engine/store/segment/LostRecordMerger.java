@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
-import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.store.DataOutput;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.store.file.BlockFileWriter;
 import wulan.engine.store.file.LostFrames;
@@ -94,7 +94,7 @@ final class LostRecordMerger {
       int record,
       int resultRecord,
       CorruptRecordException exception,
-      IndexOutput output)
+      DataOutput output)
       throws IOException {
     checkPolicy(input, record, exception);
     DiskSegment segment = (DiskSegment) input.segment();

@@ -1,5 +1,8 @@
 package wulan.engine.store.segment;
 
+import wulan.engine.store.file.UnreadableRanges;
+import wulan.engine.store.file.StoreDirectory;
+import org.apache.lucene.store.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +18,7 @@ import wulan.runtime.codec.FormatVersions;
 
 /**
  * Copies a damaged segment into a file that matches its checksums. Unlike a merge, it builds no
- * index. Each record keeps its bytes and its offset, and the corrupt ones are {@link LostFrames}.
+ * index. Each record keeps its offset. The corrupt ones are {@link LostFrames}, and so are the unreadable ones while {@link UnreadableRanges#readOrFillZeros} fills them.
  */
 public final class SegmentCopier {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentCopier.class);
@@ -31,7 +34,16 @@ public final class SegmentCopier {
       if (input.getBlocks().hasSection(SegmentLayout.PADDING_SECTION)) {
         writer.padToSector(SegmentLayout.PADDING_SECTION);
       }
-      List<Long> lostRecords = copyRecords(input, writer.getFrameOutput());
+      TombstoneParity.Writer parity =
+          input.getBlocks().hasSection(TombstoneParity.SECTION)
+              ? new TombstoneParity.Writer(writer)
+              : null;
+      IndexOutput output = writer.getFrameOutput();
+      List<Long> lostRecords =
+          copyRecords(input, files.getDirectory(), output, parity == null ? output : parity);
+      if (parity != null) {
+        parity.writeSection();
+      }
       copySection(input.getBlocks(), SegmentTables.SECTION, writer);
       copySection(input.getBlocks(), SegmentLayout.DICTIONARY_SECTION, writer);
       LostFrames.writeIds(writer, lostRecords);
@@ -49,16 +61,33 @@ public final class SegmentCopier {
   }
 
   /** Returns the corrupt records. */
-  private static List<Long> copyRecords(DiskSegment input, IndexOutput output) throws IOException {
+  private static List<Long> copyRecords(DiskSegment input, StoreDirectory directory, DataOutput output, DataOutput tombstoneOutput) throws IOException {
     List<Long> corruptRecords = new ArrayList<>();
     for (int record = 0; record < input.getRecordCount(); record++) {
-      byte[] bytes = input.readUnverifiedRecord(record);
+      byte[] bytes = readRecord(input, record, directory);
       if (!input.isIntactRecord(bytes)) {
-        corruptRecords.add((long) record);
+        byte[] restored = input.restoreTombstone(record);
+        if (restored == null) {
+          corruptRecords.add((long) record);
+        } else {
+          bytes = restored;
+        }
       }
-      output.writeBytes(bytes, bytes.length);
+      (input.getDoc(record) == Segment.NONE ? tombstoneOutput : output)
+          .writeBytes(bytes, bytes.length);
     }
     return corruptRecords;
+  }
+
+  private static byte[] readRecord(DiskSegment input, int record, StoreDirectory directory)
+      throws IOException {
+    return directory
+        .getUnreadableRanges()
+        .readOrFillZeros(
+            directory,
+            input.getName(),
+            input.getRecordLength(record),
+            () -> input.readUnverifiedRecord(record));
   }
 
   private static void copySection(BlockFile source, String name, BlockFileWriter writer)

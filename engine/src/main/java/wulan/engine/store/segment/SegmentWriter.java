@@ -1,5 +1,6 @@
 package wulan.engine.store.segment;
 
+import org.apache.lucene.store.DataOutput;
 import static java.util.Objects.requireNonNull;
 
 import com.github.luben.zstd.ZstdCompressCtx;
@@ -120,8 +121,13 @@ public final class SegmentWriter {
       }
       SegmentTables.Builder tables =
           new SegmentTables.Builder(recordCount, docCount, lostRecords.selectHashSeed());
+      TombstoneParity.Writer parity =
+          tombstoneCount > 0 && Feature.TOMBSTONE_PARITY.isEnabled(task.order().formatVersion())
+              ? new TombstoneParity.Writer(writer)
+              : null;
       writeRecords(
           writer.getFrameOutput(),
+          parity == null ? writer.getFrameOutput() : parity,
           docMaps,
           tables,
           selection == null ? null : selection.dictionary());
@@ -136,6 +142,9 @@ public final class SegmentWriter {
               headBytes,
               selection == null ? 0 : selection.populationCount());
       lostRecords.finishRecords(tables, writer);
+      if (parity != null) {
+        parity.writeSection();
+      }
       try (IndexOutput section = writer.createSectionWithParity(SegmentTables.SECTION)) {
         tables.writeTables(section);
       }
@@ -239,6 +248,7 @@ public final class SegmentWriter {
 
   private void writeRecords(
       IndexOutput output,
+      DataOutput tombstoneOutput,
       int[][] docMaps,
       SegmentTables.Builder tables,
       @Nullable HeadDictionary dictionary)
@@ -257,16 +267,17 @@ public final class SegmentWriter {
           int resultRecord =
               tables.addRecord(
                   output.getFilePointer(), doc == Segment.NONE ? doc : docMaps[inputIndex][doc]);
+          DataOutput recordOutput = doc == Segment.NONE ? tombstoneOutput : output;
           try (LargeHeadLock lock = new LargeHeadLock()) {
             StoredRecord stored = lock.readRecord(input.segment(), scanner, record);
             tables.addId(stored.getHeader().id(), resultRecord);
             RecordFormat.writeRecord(
-                output,
+                recordOutput,
                 stored.getHeader().isDelete()
                     ? stored
                     : convertWrite(input, stored, dictionary, compressor));
           } catch (CorruptRecordException exception) {
-            lostRecords.copyRecord(input, record, resultRecord, exception, output);
+            lostRecords.copyRecord(input, record, resultRecord, exception, recordOutput);
           }
         }
       }

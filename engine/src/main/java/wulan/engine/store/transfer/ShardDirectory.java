@@ -1,5 +1,7 @@
 package wulan.engine.store.transfer;
 
+import java.util.stream.Stream;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -16,11 +18,12 @@ import wulan.engine.store.file.StoreDirectory;
 /**
  * The directories of one shard. {@code index} is the store. {@code incoming} collects received
  * files, which are linked into {@code staging}; renaming that to {@code installed} is the atomic
- * step that replaces the store.
+ * step that replaces the store. Each {@code retained-ID} links to an earlier commit that has unreadable documents.
  */
 public record ShardDirectory(Path root) {
   private static final Pattern FILE_NAME = Pattern.compile("\\w[\\w.-]*");
   private static final String DELETED_SUFFIX = ".deleted";
+  private static final String RETAINED_PREFIX = "retained-";
 
   public Path getIndexPath() {
     return root.resolve("index");
@@ -71,6 +74,21 @@ public record ShardDirectory(Path root) {
     Files.move(getStagingPath(), getInstalledPath(), StandardCopyOption.ATOMIC_MOVE);
     StoreDirectory.syncDirectory(root);
     prepareIndex();
+  }
+
+  /** Returns a new, empty directory for a retained commit. */
+  public Path createRetainedCommit() throws IOException {
+    return Files.createTempDirectory(root, RETAINED_PREFIX);
+  }
+
+  public List<Path> listRetainedCommits() throws IOException {
+    try (Stream<Path> paths = Files.list(root)) {
+      return paths
+          .filter(path -> String.valueOf(path.getFileName()).startsWith(RETAINED_PREFIX))
+          .toList();
+    } catch (NoSuchFileException _) {
+      return List.of();
+    }
   }
 
   /** Returns {@code name}, which comes from another node or a repository, if it is not a path. */

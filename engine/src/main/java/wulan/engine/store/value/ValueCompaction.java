@@ -1,5 +1,7 @@
 package wulan.engine.store.value;
 
+import wulan.engineapi.store.ReadFailedException;
+import wulan.engine.store.file.StoreDirectory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,7 +62,7 @@ public final class ValueCompaction {
       long syncedLength = 0;
       for (LiveValue value : valuesById.values()) {
         pacer.paceBytes(2L * value.reference().frameLength()); // It is read and written.
-        copyValue(value, writer);
+        copyValue(value, writer, files.getDirectory());
         if (writer.getLength() - syncedLength >= SYNC_INTERVAL_BYTES) {
           syncedLength = writer.getLength();
           writer.syncFile();
@@ -71,16 +73,27 @@ public final class ValueCompaction {
     }
   }
 
-  private void copyValue(LiveValue value, ValueFileWriter writer) throws IOException {
+  private void copyValue(LiveValue value, ValueFileWriter writer, StoreDirectory directory) throws IOException {
     ValueReference reference = value.reference();
     try {
       writer.addFrame(reference, value.file().readFrames(List.of(reference), value.documentId()));
-    } catch (CorruptRecordException exception) {
+    } catch (CorruptRecordException | ReadFailedException exception) {
       if (!recordsLosses && !(exception instanceof LostDocumentException)) {
         throw exception;
       }
-      writer.addLostFrame(
-          reference, value.file().readUnverifiedFrame(reference, value.documentId()));
+      byte[] frame =
+          directory
+              .getUnreadableRanges()
+              .readOrFillZeros(
+                  directory,
+                  value.file().getEntry().name(),
+                  reference.frameLength(),
+                  () -> value.file().readUnverifiedFrame(reference, value.documentId()));
+      if (ValueFile.isIntactFrame(reference, frame, 0)) {
+        writer.addFrame(reference, frame);
+        return;
+      }
+      writer.addLostFrame(reference, frame);
       LOGGER.error(
           "a value of document [{}] is lost; overwrite or delete the document", value.documentId());
     }

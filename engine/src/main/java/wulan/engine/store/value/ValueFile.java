@@ -116,6 +116,10 @@ public final class ValueFile {
         ^ Long.hashCode(reference.id() * 0x9E3779B97F4A7C15L);
   }
 
+  static boolean isIntactFrame(ValueReference reference, byte[] bytes, int frameStart) {
+    return ByteBuffer.wrap(bytes).getInt(frameStart) == computeChecksum(reference, bytes, frameStart);
+  }
+
   /** Describes the file as far as a commit can include it. */
   public ValueFileEntry getEntry() {
     return entry;
@@ -163,7 +167,7 @@ public final class ValueFile {
    * Returns the verified frames of values of the document {@code documentId}, with one read. Each
    * of {@code references} {@linkplain #isAdjacent follows} the previous one.
    */
-  byte[] readFrames(List<ValueReference> references, String documentId) throws IOException {
+  public byte[] readFrames(List<ValueReference> references, String documentId) throws IOException {
     ValueReference reference = references.getFirst();
     try {
       long offset = findOffset(reference);
@@ -171,7 +175,7 @@ public final class ValueFile {
           file.readBytes(offset, references.stream().mapToInt(ValueReference::frameLength).sum());
       for (int index = 0, start = 0; index < references.size(); index++) {
         reference = references.get(index);
-        if (ByteBuffer.wrap(frames).getInt(start) != computeChecksum(reference, frames, start)) {
+        if (!isIntactFrame(reference, frames, start)) {
           throw new CorruptDataException(
               "the frame at offset %d fails its checksum in %s".formatted(offset + start, file));
         }

@@ -23,7 +23,7 @@ import wulan.engineapi.store.ShardStore;
 import wulan.runtime.disk.CorruptDataException;
 
 /** Damage to a shard's last copy that costs more than the damaged bytes. */
-class StoreKnownIssuesTest {
+class MultipleCorruptionTest {
   private static final String FIRST_SOURCE = "{\"price\":1}";
 
   private LuceneStoreProvider provider;
@@ -67,28 +67,5 @@ class StoreKnownIssuesTest {
       contents.put(name, Files.readString(directory.getPath().resolve(name), ISO_8859_1));
     }
     return contents;
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "An unreadable live document prevents every file copy of its shard.",
-      withExceptions = AssertionError.class)
-  void copiesASegmentWithAnUnreadableDocument() throws IOException {
-    ShardStore store = provider.openStore(SHARD_ID, INDEX);
-    String segmentName =
-        directory.listFiles().stream()
-            .filter(name -> name.startsWith("segment"))
-            .findAny()
-            .orElseThrow();
-    long recordOffset =
-        Files.readString(directory.getPath().resolve(segmentName), ISO_8859_1).indexOf(FIRST_SOURCE)
-            + (long) FIRST_SOURCE.length();
-    directory.isUnreadable = (name, offset) -> name.equals(segmentName) && offset == recordOffset;
-    store.setSoleCopy(true);
-    var _ = catchThrowable(() -> store.getDocument("damaged", true));
-    // A scan reads ahead from the first record.
-    directory.isUnreadable = (name, offset) -> name.equals(segmentName) && offset <= recordOffset;
-
-    assertThatCode(() -> store.pinLastCommit().close()).doesNotThrowAnyException();
   }
 }
