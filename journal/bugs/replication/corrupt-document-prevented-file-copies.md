@@ -13,6 +13,6 @@ Snapshots still fail, because a successful one would expire the last one that ha
 **Cost.** One sequential copy of the damaged file. The loss shows in the log and in failed snapshots, and no longer as yellow health.
 A copy that had left the in-sync set and returns later no longer repairs the document.
 
-**What remains.** A live document that is unreadable is never recorded as lost, because a later read can succeed. It still prevents file copies, as `StoreKnownIssuesTest` shows.
+**What remains.** An unreadable document was left to [a later fix](../store/unreadable-document-prevented-replicas.md).
 
 **Tests.** `LostDocumentTest` and `CorruptStoreTest.lastCopyWithACorruptRecordGetsAReplica`.

@@ -10,6 +10,6 @@
 From format version 3 on, the request names the allocation; before, the primary takes it from its own cluster state, which can lag. If the primary is corrupt too, both copies keep their files,
 and [two restarts](../../../docs/internals/storage.md#lost-documents) return both documents. Keeping the old files beside the new ones was rejected, because it needs twice the space and a recovery without an open store.
 
-**Test.** `CorruptStoreTest.aDocumentSurvivesIfTheOtherCopyHasAnotherCorruptDocument`.
+**Test.** `CorruptStoreTest.copiesWithDifferentCorruptDocumentsAreRepairedFromEachOther`.
 
 **Cost.** The rebuild of a corrupt copy starts after an unthrottled read of the primary's files. With two corrupt copies, the shard stays yellow until an operator acts.

@@ -10,6 +10,6 @@ In one run, release 0.2.0 wrote two indices of 22,000 documents with nested obje
 **Cost.** None for intact files. The first read of a damaged table scans its segment, and keeps 28 bytes of heap for each record until the file is replaced.
 
 **What remains.** A dictionary that no other segment has cannot be computed. The tables of an unconverted segment of 0.1.0 share one checksum with their sizes, and are not rebuilt.
-If an index is corrupt together with a live record, the segment cannot be indexed again; `StoreKnownIssuesTest` shows this.
+If an index is corrupt together with a live record, the segment cannot be indexed again; `MultipleCorruptionTest` shows this.
 
 **Tests.** `SegmentCorruptionTest.servesAndRewritesASegmentWithACorruptSection` and `readsACorruptDictionaryWithoutParityFromAnotherSegment`.

@@ -1,6 +1,5 @@
 package wulan.replication;
 
-import wulan.engineapi.store.StoredDocument;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wulan.replication.ShardFixture.SHARD;
 
@@ -9,8 +8,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.engineapi.store.ShardStore.Fault;
+import wulan.engineapi.store.StoredDocument;
 import wulan.replication.recovery.RecoveryMessages;
 
 /** The files of a former replica have the last intact version of a document. */

@@ -1,7 +1,5 @@
 package wulan.server;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,7 +10,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -21,6 +18,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bytes of a shard's files change while its store is open. */
 class CorruptStoreTest {
@@ -319,7 +318,9 @@ class CorruptStoreTest {
         "POST",
         "/ads/_bulk",
         IntStream.range(0, 200)
-            .mapToObj("{\"delete\":{\"_id\":\"%0500d\",\"version\":1,\"version_type\":\"external\"}}\n"::formatted)
+            .mapToObj(
+                "{\"delete\":{\"_id\":\"%0500d\",\"version\":1,\"version_type\":\"external\"}}\n"
+                    ::formatted)
             .collect(Collectors.joining()));
     cluster.sendOk("POST", "/ads/_forcemerge?max_num_segments=1", null);
     // The range is longer than the parity, which therefore restores neither of the two.

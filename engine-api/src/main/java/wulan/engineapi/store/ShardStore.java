@@ -1,9 +1,9 @@
 package wulan.engineapi.store;
 
-import java.util.SortedMap;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -226,7 +226,8 @@ public interface ShardStore extends Closeable {
 
   /**
    * First rewrites the files that are known to fail their checksums. A sole copy records their
-   * corrupt documents as lost, and those that have been unreadable for 30 s; see {@link LostDocumentException}. Any other copy then throws.
+   * corrupt documents as lost, and those that have been unreadable for 30 s; see {@link
+   * LostDocumentException}. Any other copy then throws.
    */
   PinnedCommit pinLastCommit() throws IOException;
 
@@ -234,8 +235,8 @@ public interface ShardStore extends Closeable {
   List<String> listLostDocuments() throws IOException;
 
   /**
-   * Returns the sequence number of each live document that is lost, or that is corrupt or unreadable
-   * in a file with a {@link Fault}. It reads those files.
+   * Returns the sequence number of each live document that is lost, or that is corrupt or
+   * unreadable in a file with a {@link Fault}. It reads those files.
    */
   SortedMap<String, Long> listDamagedDocuments() throws IOException;
 

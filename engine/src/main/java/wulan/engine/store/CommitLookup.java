@@ -16,8 +16,8 @@ import wulan.engine.store.segment.StoredRecord;
 import wulan.engine.store.value.ValueFile;
 import wulan.engine.store.value.ValueFileEntry;
 import wulan.engine.store.value.ValueFileSet;
-import wulan.engineapi.store.Operation;
 import wulan.engineapi.source.ValueSelector;
+import wulan.engineapi.store.Operation;
 
 /**
  * Reads one document from a commit without opening its store. It changes no file and verifies every

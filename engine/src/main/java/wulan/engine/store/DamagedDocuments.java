@@ -18,7 +18,9 @@ import wulan.engine.store.value.ValueFileSet;
 import wulan.engineapi.store.CorruptRecordException;
 import wulan.engineapi.store.ReadFailedException;
 
-/** Finds the live documents that cannot be read, by scanning the files with a fault. Thread-safe. */
+/**
+ * Finds the live documents that cannot be read, by scanning the files with a fault. Thread-safe.
+ */
 record DamagedDocuments(StoreState state, StoreDirectory directory) {
   /** Returns the sequence numbers of those documents and of {@code lostIds}. */
   SortedMap<String, Long> listDocuments(List<String> lostIds) throws IOException {
@@ -61,7 +63,9 @@ record DamagedDocuments(StoreState state, StoreDirectory directory) {
       if (view.isLiveWrite(record)) {
         try (LargeHeadLock lock = new LargeHeadLock()) {
           StoredRecord stored =
-              hasFault ? lock.readRecord(segment, scanner, record) : scanner.readRecord(record, false);
+              hasFault
+                  ? lock.readRecord(segment, scanner, record)
+                  : scanner.readRecord(record, false);
           if (hasDamagedValue(stored, values)) {
             ids.add(stored.getHeader().id());
           }

@@ -1,8 +1,8 @@
 package wulan.engine.store;
 
-import java.util.SortedMap;
 import java.io.IOException;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;

@@ -1,10 +1,5 @@
 package wulan.engine.store;
 
-import wulan.engineapi.store.ReadFailedException;
-import wulan.engineapi.store.CorruptRecordException;
-import wulan.engineapi.source.ValueSelector;
-import wulan.engineapi.store.Operation;
-import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
@@ -16,6 +11,7 @@ import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
@@ -38,6 +34,10 @@ import wulan.engine.store.shared.SharedLimits;
 import wulan.engine.store.transfer.CommitReceiver;
 import wulan.engine.store.transfer.ShardDirectory;
 import wulan.engine.vector.VectorClusters;
+import wulan.engineapi.source.ValueSelector;
+import wulan.engineapi.store.CorruptRecordException;
+import wulan.engineapi.store.Operation;
+import wulan.engineapi.store.ReadFailedException;
 import wulan.engineapi.store.ShardStore;
 import wulan.engineapi.store.ShardStoreProvider;
 import wulan.engineapi.store.StoreFile;

@@ -3,7 +3,6 @@ package wulan.engine.store;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -44,7 +43,8 @@ final class RetainedCommits {
   }
 
   /**
-   * Durably retains the last commit, and passes the names of its files to {@code rewrite}, which can record their documents as lost.
+   * Durably retains the last commit, and passes the names of its files to {@code rewrite}, which
+   * can record their documents as lost.
    */
   void retainLastCommit(IOConsumer<List<String>> rewrite) throws IOException {
     lock.lock();

@@ -1,6 +1,5 @@
 package wulan.engine.store;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.lucene.util.IOConsumer;
@@ -257,7 +257,8 @@ final class SegmentCompactor {
         });
   }
 
-  private static @Nullable Range selectCopiedSegment(List<SegmentView> views, Predicate<DiskSegment> needsCopy) {
+  private static @Nullable Range selectCopiedSegment(
+      List<SegmentView> views, Predicate<DiskSegment> needsCopy) {
     for (int index = 0; index < views.size(); index++) {
       DiskSegment segment = (DiskSegment) views.get(index).segment();
       if (needsCopy.test(segment) && !segment.isLayout2()) {

@@ -1,14 +1,13 @@
 package wulan.engine.store;
 
-import wulan.engineapi.store.ReadFailedException;
-import java.util.stream.Collectors;
-import java.util.HashSet;
-import java.util.Set;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IORunnable;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +23,7 @@ import wulan.engine.store.segment.SegmentView;
 import wulan.engine.store.transfer.VerifiedFiles;
 import wulan.engine.store.value.ValueFile;
 import wulan.engineapi.store.CorruptRecordException;
+import wulan.engineapi.store.ReadFailedException;
 import wulan.engineapi.store.StoreFile;
 import wulan.runtime.budget.BackgroundBudget;
 import wulan.runtime.budget.WorkClass;
@@ -79,9 +79,9 @@ record StoreVerifier(
   }
 
   /**
-   * Makes the files readable and match their checksums again. Throws if a live document is
-   * corrupt or unreadable, unless {@code lossPolicy} records it as lost. An unreadable one is
-   * recorded only once its read error is persistent.
+   * Makes the files readable and match their checksums again. Throws if a live document is corrupt
+   * or unreadable, unless {@code lossPolicy} records it as lost. An unreadable one is recorded only
+   * once its read error is persistent.
    */
   void rewriteDamagedFiles(LossPolicy lossPolicy) throws IOException {
     boolean recordsLosses = lossPolicy == LossPolicy.ALL;

@@ -254,6 +254,7 @@ class CorruptLargeValueTest extends LargeValueFixture {
 
   @Test
   void aLastCopyReplaysOperationsOnRecordsWithCorruptHeaders() throws IOException {
+    formatVersion = 4; // A later segment restores the tombstone of id74 from its parity.
     store.applyOperations(INDEX, List.of(history.addOperation("id74")));
     store.commitStore(new byte[0]);
     store.close();

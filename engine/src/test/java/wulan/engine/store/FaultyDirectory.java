@@ -1,6 +1,5 @@
 package wulan.engine.store;
 
-import org.jspecify.annotations.Nullable;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -16,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import wulan.engine.store.file.StoreDirectory;
 
 /** Counts a store's I/O, and injects read errors, a full disk, and a crash with a power loss. */

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 import wulan.engineapi.store.ShardStore;
+import wulan.runtime.codec.FormatVersions;
 
 /** A store whose documents have large values. */
 abstract class LargeValueFixture {
@@ -25,6 +26,7 @@ abstract class LargeValueFixture {
   FaultyDirectory directory;
   BiPredicate<String, Long> isUnreadable = (_, _) -> false;
   ShardStore store;
+  volatile int formatVersion = FormatVersions.getLatest();
 
   @BeforeEach
   void loadListings() throws IOException {
@@ -35,7 +37,8 @@ abstract class LargeValueFixture {
               directory = new FaultyDirectory(path);
               directory.isUnreadable = isUnreadable;
               return directory;
-            });
+            },
+            () -> formatVersion);
     store = provider.openStore(SHARD_ID, INDEX);
     editListings("price");
     store.commitStore(new byte[0]);

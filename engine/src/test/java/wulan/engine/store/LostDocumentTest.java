@@ -27,6 +27,7 @@ import wulan.engineapi.store.Operation;
 import wulan.engineapi.store.ShardStore;
 import wulan.engineapi.store.StoreRefusedException;
 import wulan.engineapi.store.StoredDocument;
+import wulan.runtime.codec.FormatVersions;
 
 /** One live document of a shard's only in-sync copy is corrupt. */
 class LostDocumentTest {
@@ -55,12 +56,15 @@ class LostDocumentTest {
   private LuceneStoreProvider target;
   private FaultyDirectory directory;
   private ShardStore store;
+  private volatile int formatVersion = FormatVersions.getLatest();
 
   @BeforeEach
   void createStore(@TempDir Path root) throws IOException {
     provider =
         TestIndices.createProvider(
-            root.resolve("source"), path -> directory = new FaultyDirectory(path));
+            root.resolve("source"),
+            path -> directory = new FaultyDirectory(path),
+            () -> formatVersion);
     target = TestIndices.createProvider(root.resolve("target"), FaultyDirectory::new);
     store = provider.openStore(SHARD_ID, INDEX);
   }
@@ -228,6 +232,9 @@ class LostDocumentTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aCatchUpSkipsTheCorruptLastRecordOfAnOlderSegment(boolean isTombstone) throws IOException {
+    if (isTombstone) {
+      formatVersion = 4; // A later segment restores the tombstone from its parity.
+    }
     store.applyOperations(
         INDEX,
         List.of(history.addSource("id1", "{}"), history.addSource(ID, isTombstone ? null : "{}")));

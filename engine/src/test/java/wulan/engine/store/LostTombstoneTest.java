@@ -1,8 +1,6 @@
 package wulan.engine.store;
 
-import wulan.runtime.budget.BackgroundBudget;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static wulan.engine.store.ListingHistory.INDEX;
 import static wulan.engine.store.TestIndices.SHARD_ID;
@@ -14,7 +12,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.engineapi.store.CorruptRecordException;
 import wulan.engineapi.store.LostDocumentException;
 import wulan.engineapi.store.Operation;
@@ -22,7 +19,10 @@ import wulan.engineapi.store.ShardStore;
 import wulan.engineapi.store.StoreRefusedException;
 import wulan.state.index.IndexMetadata;
 
-/** A tombstone of a shard's only in-sync copy is corrupt, and its segment of format version 4 has no parity for it. Operations are a second apart. */
+/**
+ * A tombstone of a shard's only in-sync copy is corrupt, and its segment of format version 4 has no
+ * parity for it. Operations are a second apart.
+ */
 class LostTombstoneTest {
   private static final IndexMetadata WITHOUT_RETENTION =
       TestIndices.createIndex(ListingHistory.PROPERTIES, "index.gc_deletes", "0s");
@@ -34,14 +34,8 @@ class LostTombstoneTest {
 
   @BeforeEach
   void createStore(@TempDir Path root) throws IOException {
-    StoreMaintenance maintenance =
-        new StoreMaintenance(
-            new StoreLimits(512 << 20, 64 << 20, 2048, 2048, 256 << 20, TestIndices.VALUE_FILE_BYTES),
-            () -> 4,
-            new BackgroundBudget(System::nanoTime));
     provider =
-        new LuceneStoreProvider(
-            root, TestIndices.SCHEMAS, maintenance, path -> directory = new FaultyDirectory(path));
+        TestIndices.createProvider(root, path -> directory = new FaultyDirectory(path), () -> 4);
     store = provider.openStore(SHARD_ID, INDEX);
   }
 

@@ -57,6 +57,7 @@ import wulan.engine.document.IndexSchema;
 import wulan.engine.field.IpHandler;
 import wulan.engine.index.SegmentReader;
 import wulan.engine.index.TermSortField;
+import wulan.engineapi.source.PartialSource;
 import wulan.engineapi.source.ValueSelector;
 import wulan.engineapi.store.Operation;
 
@@ -98,9 +99,15 @@ final class ReferenceIndex {
         presentSeqNos.add(seqNos.longValue());
         if (roots == null || roots.get(doc)) {
           Operation expected = history.get((int) seqNos.longValue());
-          assertThat(snapshot.readDocument(leaf.docBase + doc, ValueSelector.ALL).source())
-              .asString(UTF_8)
-              .isEqualTo(new String(expected.source(), UTF_8));
+          Bits liveDocs = leaf.reader().getLiveDocs();
+          // A garbage collection can have dropped the large values of a deleted document.
+          if (liveDocs == null
+              || liveDocs.get(doc)
+              || !PartialSource.canHaveLargeValues(expected.source())) {
+            assertThat(snapshot.readDocument(leaf.docBase + doc, ValueSelector.ALL).source())
+                .asString(UTF_8)
+                .isEqualTo(new String(expected.source(), UTF_8));
+          }
           assertThat(snapshot.getSeqNo(leaf, doc)).isEqualTo(expected.seqNo());
           assertThat(snapshot.readDocument(leaf.docBase + doc, null).header().routing())
               .isEqualTo(expected.routing());

@@ -18,6 +18,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.Query;
@@ -99,6 +100,21 @@ public final class TestIndices {
         root, SCHEMAS, createMaintenance(64 << 20, 2048), directoryFactory);
   }
 
+  /** Like {@link #createProvider(Path, Function)}, and writes segments in {@code formatVersion}. */
+  static LuceneStoreProvider createProvider(
+      Path root, Function<Path, StoreDirectory> directoryFactory, IntSupplier formatVersion)
+      throws IOException {
+    return new LuceneStoreProvider(
+        root, SCHEMAS, createMaintenance(formatVersion), directoryFactory);
+  }
+
+  private static StoreMaintenance createMaintenance(IntSupplier formatVersion) {
+    return new StoreMaintenance(
+        new StoreLimits(512 << 20, 64 << 20, 2048, 2048, 256 << 20, VALUE_FILE_BYTES),
+        formatVersion,
+        new BackgroundBudget(System::nanoTime));
+  }
+
   /** Returns a provider whose shared indexes have {@code limits}, and their own directory. */
   public static LuceneStoreProvider createProvider(
       Path root,
@@ -118,11 +134,7 @@ public final class TestIndices {
   /** Returns a provider of a node whose cluster has {@code formatVersion}. */
   public static LuceneStoreProvider createProvider(
       Path root, IndexSchemas schemas, SharedLimits limits, int formatVersion) throws IOException {
-    StoreMaintenance maintenance =
-        new StoreMaintenance(
-            new StoreLimits(512 << 20, 64 << 20, 2048, 2048, 256 << 20, VALUE_FILE_BYTES),
-            () -> formatVersion,
-            new BackgroundBudget(System::nanoTime));
+    StoreMaintenance maintenance = createMaintenance(() -> formatVersion);
     return new LuceneStoreProvider(
         root, schemas, maintenance, StoreDirectory::new, limits, StoreDirectory::new);
   }

@@ -1,7 +1,7 @@
 package wulan.replication.recovery;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import wulan.engineapi.store.Operation;
 import wulan.engineapi.store.StoreFile;
 import wulan.replication.group.StreamMessage.Header;

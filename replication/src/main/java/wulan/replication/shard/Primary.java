@@ -1,6 +1,5 @@
 package wulan.replication.shard;
 
-import wulan.replication.recovery.DocumentRepair;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +16,7 @@ import wulan.replication.group.ReplicationGroup;
 import wulan.replication.job.ShardScanner;
 import wulan.replication.protocol.GetRequest;
 import wulan.replication.protocol.ShardFailures;
+import wulan.replication.recovery.DocumentRepair;
 import wulan.replication.recovery.RecoverySource;
 import wulan.replication.store.StoreDriver;
 import wulan.replication.write.LatestVersions;

@@ -1,6 +1,5 @@
 package wulan.replication.shard;
 
-import wulan.replication.recovery.DocumentRepair;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -29,6 +28,7 @@ import wulan.replication.protocol.ShardFailures;
 import wulan.replication.protocol.SummaryRequest;
 import wulan.replication.protocol.WriteRequest;
 import wulan.replication.protocol.WriteResponse;
+import wulan.replication.recovery.DocumentRepair;
 import wulan.replication.recovery.RecoveryMessages;
 import wulan.replication.recovery.RecoverySource;
 import wulan.replication.store.StoreDriver;

@@ -1,23 +1,24 @@
 package wulan.replication.write;
 
-import wulan.api.write.RefreshPolicy;
-import wulan.runtime.Ids;
-import wulan.engineapi.store.Operation;
-import wulan.replication.group.ReplicationGroup;
-import wulan.replication.ReplicationContext;
 import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import wulan.api.write.RefreshPolicy;
 import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
+import wulan.engineapi.store.Operation;
+import wulan.replication.ReplicationContext;
+import wulan.replication.group.ReplicationGroup;
 import wulan.replication.job.JobBatchResolver;
 import wulan.replication.log.LogEntry;
 import wulan.replication.protocol.WriteRequest;
 import wulan.replication.protocol.WriteResponse;
 import wulan.runtime.Failure;
+import wulan.runtime.Ids;
 import wulan.runtime.task.BlockingExecutor;
 
 /** One attempt of one request on one shard, from its arrival until its outcome. */

@@ -1,12 +1,12 @@
 package wulan.engine.store.file;
 
-import org.apache.lucene.util.IOSupplier;
-import java.util.concurrent.TimeUnit;
-import java.util.Set;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,11 +1,9 @@
 package wulan.engine.store.segment;
 
-import wulan.engine.store.file.UnreadableRanges;
-import wulan.engine.store.file.StoreDirectory;
-import org.apache.lucene.store.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.IndexOutput;
 import org.slf4j.Logger;
@@ -13,12 +11,15 @@ import org.slf4j.LoggerFactory;
 import wulan.engine.store.file.BlockFile;
 import wulan.engine.store.file.BlockFileWriter;
 import wulan.engine.store.file.LostFrames;
+import wulan.engine.store.file.StoreDirectory;
 import wulan.engine.store.file.StoreFiles;
+import wulan.engine.store.file.UnreadableRanges;
 import wulan.runtime.codec.FormatVersions;
 
 /**
  * Copies a damaged segment into a file that matches its checksums. Unlike a merge, it builds no
- * index. Each record keeps its offset. The corrupt ones are {@link LostFrames}, and so are the unreadable ones while {@link UnreadableRanges#readOrFillZeros} fills them.
+ * index. Each record keeps its offset. The corrupt ones are {@link LostFrames}, and so are the
+ * unreadable ones while {@link UnreadableRanges#readOrFillZeros} fills them.
  */
 public final class SegmentCopier {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentCopier.class);
@@ -61,7 +62,9 @@ public final class SegmentCopier {
   }
 
   /** Returns the corrupt records. */
-  private static List<Long> copyRecords(DiskSegment input, StoreDirectory directory, DataOutput output, DataOutput tombstoneOutput) throws IOException {
+  private static List<Long> copyRecords(
+      DiskSegment input, StoreDirectory directory, DataOutput output, DataOutput tombstoneOutput)
+      throws IOException {
     List<Long> corruptRecords = new ArrayList<>();
     for (int record = 0; record < input.getRecordCount(); record++) {
       byte[] bytes = readRecord(input, record, directory);

@@ -1,18 +1,18 @@
 package wulan.engine.store.segment;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.IndexOutput;
+import org.jspecify.annotations.Nullable;
 import wulan.engine.store.file.BlockFileWriter;
 
 /**
  * Restores a corrupt or unreadable tombstone, whose ID and versions are in no index. The section is
- * the XOR of the 64 KiB stripes of a segment's concatenated tombstones, so it covers any one damaged
- * range of nearly that length. Thread-safe.
+ * the XOR of the 64 KiB stripes of a segment's concatenated tombstones, so it covers any one
+ * damaged range of nearly that length. Thread-safe.
  */
 final class TombstoneParity {
   static final String SECTION = "tombstone-parity";

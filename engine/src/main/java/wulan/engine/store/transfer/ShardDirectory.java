@@ -1,7 +1,5 @@
 package wulan.engine.store.transfer;
 
-import java.util.stream.Stream;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -10,7 +8,9 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.store.file.StoreDirectory;
@@ -18,7 +18,8 @@ import wulan.engine.store.file.StoreDirectory;
 /**
  * The directories of one shard. {@code index} is the store. {@code incoming} collects received
  * files, which are linked into {@code staging}; renaming that to {@code installed} is the atomic
- * step that replaces the store. Each {@code retained-ID} links to an earlier commit that has unreadable documents.
+ * step that replaces the store. Each {@code retained-ID} links to an earlier commit that has
+ * unreadable documents.
  */
 public record ShardDirectory(Path root) {
   private static final Pattern FILE_NAME = Pattern.compile("\\w[\\w.-]*");

@@ -1,7 +1,5 @@
 package wulan.engine.store.value;
 
-import wulan.engineapi.store.ReadFailedException;
-import wulan.engine.store.file.StoreDirectory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,9 +10,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.engine.store.file.Pacer;
 import wulan.engine.store.file.SectionReader;
+import wulan.engine.store.file.StoreDirectory;
 import wulan.engine.store.file.StoreFiles;
 import wulan.engineapi.store.CorruptRecordException;
 import wulan.engineapi.store.LostDocumentException;
+import wulan.engineapi.store.ReadFailedException;
 
 /**
  * Copies the live values of some files into one new file, without decompressing them. Used once.
@@ -73,7 +73,8 @@ public final class ValueCompaction {
     }
   }
 
-  private void copyValue(LiveValue value, ValueFileWriter writer, StoreDirectory directory) throws IOException {
+  private void copyValue(LiveValue value, ValueFileWriter writer, StoreDirectory directory)
+      throws IOException {
     ValueReference reference = value.reference();
     try {
       writer.addFrame(reference, value.file().readFrames(List.of(reference), value.documentId()));

@@ -117,7 +117,8 @@ public final class ValueFile {
   }
 
   static boolean isIntactFrame(ValueReference reference, byte[] bytes, int frameStart) {
-    return ByteBuffer.wrap(bytes).getInt(frameStart) == computeChecksum(reference, bytes, frameStart);
+    return ByteBuffer.wrap(bytes).getInt(frameStart)
+        == computeChecksum(reference, bytes, frameStart);
   }
 
   /** Describes the file as far as a commit can include it. */
