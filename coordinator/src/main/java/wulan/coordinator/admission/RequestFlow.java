@@ -174,7 +174,7 @@ final class RequestFlow {
     if (slowdown != null) {
       return countedPermits.size()
           < (key.isPool() ? 2 : 1)
-              * Slowdown.computeLimit(Math.max(1, state.nodes().size()), meanItemCount);
+              * slowdown.computeLimit(Math.max(1, state.nodes().size()), meanItemCount, nowNanos);
     } else if (!limit.isLimited()) {
       return key.isPool()
           || startWindow.admitsRequest(
@@ -265,7 +265,7 @@ final class RequestFlow {
         slowdown.recordResponse(
             permit.arrivalNanos,
             permit.startNanos - permit.arrivalNanos + permit.delayNanos,
-            !waiters.isEmpty());
+            !waiters.isEmpty(), nowNanos);
       }
       if (limit.isRoundOver(nowNanos)) {
         finishRound(nowNanos, state, toleratesGrowth);

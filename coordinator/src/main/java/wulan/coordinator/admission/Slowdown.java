@@ -20,6 +20,8 @@ final class Slowdown {
   private static final int CLUSTER_ITEM_COUNT = 6400;
 
   private static final int MIN_ITEM_COUNT = 512;
+  private static final double RUNNING_WORK_NANOS = Nanos.ofMillis(700);
+  private static final int MIN_REQUEST_COUNT = 16;
   private static final long WINDOW_NANOS = Nanos.ofMillis(500);
   private static final int MIN_WINDOW_REQUEST_COUNT = 4;
 
@@ -47,21 +49,36 @@ final class Slowdown {
 
   private int windowIndex;
 
+  private double recentResponseCount;
+  private long responseNanos;
   private long latestWaitNanos;
   private boolean lasting;
 
   Slowdown(long nowNanos) {
     windowStartNanos = nowNanos;
     timelyWindowEndNanos = nowNanos;
+    responseNanos = nowNanos;
   }
 
-  /** Returns the number of requests that one node may run. */
-  static double computeLimit(int nodeCount, double meanItemCount) {
-    return Math.max(MIN_ITEM_COUNT, CLUSTER_ITEM_COUNT / nodeCount) / Math.max(1, meanItemCount);
+  /**
+   * Returns the number of requests that one node may run. A started request cannot be refused, so
+   * the limit is about as many as have completed in the last {@link #RUNNING_WORK_NANOS}.
+   */
+  double computeLimit(int nodeCount, double meanItemCount, long nowNanos) {
+    double maxItemCount = Math.max(MIN_ITEM_COUNT, CLUSTER_ITEM_COUNT / nodeCount);
+    return Math.min(
+        maxItemCount / Math.max(1, meanItemCount),
+        MIN_REQUEST_COUNT + countRecentResponses(nowNanos));
+  }
+
+  private double countRecentResponses(long nowNanos) {
+    return recentResponseCount * Math.exp((responseNanos - nowNanos) / RUNNING_WORK_NANOS);
   }
 
   /** {@code waitNanos} is the sum of the wait for admission and the reported delay. */
-  void recordResponse(long arrivalNanos, long waitNanos, boolean hasWaiters) {
+  void recordResponse(long arrivalNanos, long waitNanos, boolean hasWaiters, long nowNanos) {
+    recentResponseCount = countRecentResponses(nowNanos) + 1;
+    responseNanos = nowNanos;
     latestWaitNanos = waitNanos;
     windowWaitNanos = Math.min(windowWaitNanos, waitNanos);
     if (++windowRequestCount < MIN_WINDOW_REQUEST_COUNT

@@ -11,7 +11,6 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.runtime.Callback;
 import wulan.runtime.Nanos;
 import wulan.runtime.Unit;
@@ -239,9 +238,6 @@ class AdmissionControllerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The limit of a slowdown admits many seconds of work at a low throughput.",
-      withExceptions = AssertionError.class)
   void refusesEarlyInASevereSlowdownAtALowRate() {
     QueueModel model = new QueueModel(4, RequestKind.SEARCH, 8, 800);
     model.sendOpenLoop("listings", 560, 0, 35);
