@@ -121,6 +121,17 @@ These probes ran on the slowest generator's machine, whose own median was 40 ms 
 
 [Performance](../../docs/measurements/performance.md#twenty-nodes-at-their-share-of-the-peak) has the alternating runs on 20 nodes, at 1.3 to 1.4 ms against a target of 1.0. A search there already asks two nodes, so what remains is the wake-ups, as above.
 
-The same benchmark gave no figure of the new code on `production`: I restarted its cluster on other ports, and a sole master does not serve at a new address, in either release. Release 0.4.0 held 6,526 and 7,498 operations/s for 5 minutes at 0.79 and 0.76 ms, and failed at 8,618 with 7.0 cores busy.
-Twice that load is out of reach of these changes. The layout does not apply to four nodes, [a search](group-requests.md) became about 5% cheaper, and [a write](lazy-inversion.md) showed no gain in total. At 0.75 ms, 85% of 8 cores are 9,100 operations/s.
-Three times the capacity was [measured only on a starved host](../bugs/operations/long-waits-under-lasting-starvation.md), where the new code was worse than 0.4.0.
+On `production`, the first benchmark gave no figure of the new code: I restarted its cluster on other ports, and a sole master does not serve at a new address. Release 0.4.0 alone held 6,526 and 7,498 operations/s for 5 minutes, and failed at 8,618.
+The repeat ran e59e9e10 beside 0.4.0, on 8 cores each, which they swapped. Its third round hit my timeout for both.
+
+| rounds of 5 minutes | operations/s | refusals | search p50; p99, ms | write p50; p99, ms | CPU ms for each operation |
+|---|---|---|---|---|---|
+| e59e9e10 | **8,597** | 0 | 17; 56 | 31; 70 | 0.67 |
+| | 9,582 | 9,347 | p99 549 | p99 113 | 0.72 |
+| 0.4.0 | **7,439** | 0 | 6; 53 | 15; 67 | 0.80 |
+| | 7,969 | 23 | | | 0.82 |
+
+That is about 1.15 times, from one passing round, and twice is out of reach of these changes. The layout does not apply to four nodes, [a search](group-requests.md) became about 5% cheaper, and [a write](lazy-inversion.md) showed no gain by itself.
+At 0.67 ms, 85% of 8 cores are 10,100 operations/s. The bulk loads took 223 and 228 s.
+
+At 21,000 operations/s on 4 cores, while the host stole time, the search p99 was 1.4 to 4.8 s against 0.4.0's 1.4 to 3.4 s, and that of another index 1.9 to 4.6 s against 1.7 to 6.0 s.

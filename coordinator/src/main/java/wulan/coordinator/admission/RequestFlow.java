@@ -265,7 +265,8 @@ final class RequestFlow {
         slowdown.recordResponse(
             permit.arrivalNanos,
             permit.startNanos - permit.arrivalNanos + permit.delayNanos,
-            !waiters.isEmpty(), nowNanos);
+            !waiters.isEmpty(),
+            nowNanos);
       }
       if (limit.isRoundOver(nowNanos)) {
         finishRound(nowNanos, state, toleratesGrowth);

@@ -20,8 +20,13 @@ final class Slowdown {
   private static final int CLUSTER_ITEM_COUNT = 6400;
 
   private static final int MIN_ITEM_COUNT = 512;
+
+  /** The running requests are about this much work at the current throughput. */
   private static final double RUNNING_WORK_NANOS = Nanos.ofMillis(700);
+
+  /** The requests beyond that work, which absorb the variance of the arrivals at a low rate. */
   private static final int MIN_REQUEST_COUNT = 16;
+
   private static final long WINDOW_NANOS = Nanos.ofMillis(500);
   private static final int MIN_WINDOW_REQUEST_COUNT = 4;
 
