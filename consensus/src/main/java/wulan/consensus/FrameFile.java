@@ -66,6 +66,8 @@ public final class FrameFile<T> {
    */
   private long allocatedBytes;
 
+  private volatile boolean shortOfSpace;
+
   /**
    * The file is padded with zeros to about twice its records' size plus {@code reservedBytes}, and
    * as much is allocated for the next rewrite. Records within that size can then be written on a
@@ -291,6 +293,11 @@ public final class FrameFile<T> {
     return true;
   }
 
+  /** Returns whether the last attempt to extend the padding has failed. Thread-safe. */
+  boolean isShortOfSpace() {
+    return shortOfSpace;
+  }
+
   /** A failure is not an error, and the next write tries again. */
   private void reserveSpace() {
     long length = 2 * size + reservedBytes;
@@ -299,7 +306,9 @@ public final class FrameFile<T> {
         writeZeros(target, target.getSize(), length);
       }
       allocatedBytes = length;
+      shortOfSpace = false;
     } catch (IOException exception) {
+      shortOfSpace = true;
       LOGGER.debug("cannot reserve {} bytes for file {}", length, name, exception);
     }
   }

@@ -150,6 +150,11 @@ public final class RaftNode {
         : 0;
   }
 
+  /** Returns whether the disk has no room for the log to keep growing. Thread-safe. */
+  public boolean isLogShortOfSpace() {
+    return storage.isShortOfSpace();
+  }
+
   /** Replaces the committed entries up to {@code index} by the application's state there. */
   public void compactLog(long index, byte[] data) {
     if (index > log.getSnapshotIndex()) {

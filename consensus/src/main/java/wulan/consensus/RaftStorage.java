@@ -169,6 +169,11 @@ final class RaftStorage {
     return previousTargets == null ? List.of(targets) : List.of(previousTargets, targets);
   }
 
+  /** Thread-safe. */
+  boolean isShortOfSpace() {
+    return file.isShortOfSpace();
+  }
+
   boolean isDurable() {
     return !dirty && !writing;
   }

@@ -155,7 +155,7 @@ public final class MetadataLimits {
    * Returns whether repeating requests like {@code request} can enlarge the metadata without a
    * bound.
    */
-  private static boolean addsDefinitions(MasterRequest request) {
+  public static boolean addsDefinitions(MasterRequest request) {
     return switch (request) {
       case MetadataRequest.UpdateIndexSettings update ->
           !isSmall(update.changes())

@@ -47,7 +47,6 @@ import wulan.state.ConfirmStateRequest;
 import wulan.state.MasterClient;
 import wulan.state.index.IndexValidator;
 import wulan.state.node.NodeInfo;
-import wulan.state.node.NodeReport;
 import wulan.state.shard.ShardSearchCounter;
 
 /**
@@ -151,8 +150,7 @@ public final class NodeServices {
     if (storage == null) {
       replication = null;
       shardSearches = null;
-      NodeReport report = new NodeReport(0, 0, runtime.getDisk().getUsage());
-      cluster.startService(0, () -> report, () -> false);
+      cluster.startService(0, new MasterReports(runtime), () -> false);
     } else {
       replication =
           new ReplicationService(

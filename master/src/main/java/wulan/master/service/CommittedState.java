@@ -56,9 +56,9 @@ final class CommittedState {
   }
 
   /** Returns whether the log has grown enough to be compacted, and if so starts counting again. */
-  boolean takeSnapshotDue() {
+  boolean takeSnapshotDue(boolean isLogShortOfSpace) {
     boolean due =
-        state.version() - snapshotVersion >= entriesPerSnapshot
+        isLogShortOfSpace || state.version() - snapshotVersion >= entriesPerSnapshot
             || bytesSinceSnapshot >= LOG_BYTES_PER_SNAPSHOT;
     if (due) {
       resetSnapshotCounters();

@@ -238,7 +238,7 @@ public final class MasterService {
       witnessedState = state;
       controlLoop.executeTask(() -> witnessTracker.applyState(state));
     }
-    if (committed.takeSnapshotDue()) {
+    if (committed.takeSnapshotDue(raft.isLogShortOfSpace())) {
       backgroundExecutor.submitTask(
           () -> SnapshotCodec.encodeState(state),
           Callback.createCallback(

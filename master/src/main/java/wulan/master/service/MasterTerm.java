@@ -402,9 +402,13 @@ final class MasterTerm implements MasterContext {
       return false;
     }
     try {
-      batchBytes +=
+      int changeBytes =
           limits.checkChanges(
               request, changes.subList(changeCount, changes.size()), before, builder.getState());
+      if (MetadataLimits.addsDefinitions(request)) {
+        LogSpace.checkFreeSpace(before, reports, batchBytes + changeBytes);
+      }
+      batchBytes += changeBytes;
     } catch (RuntimeException exception) {
       builder.discardChanges(changeCount, before);
       throw exception;

@@ -1,0 +1,55 @@
+package wulan.master.service;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import wulan.runtime.Failure;
+import wulan.runtime.NodeId;
+import wulan.state.ClusterState;
+import wulan.state.node.NodeInfo;
+import wulan.state.node.NodeReport;
+
+/**
+ * Keeps the cluster state from growing on full disks, because a master stops if it cannot write its
+ * Raft log. The log's reserve is left to failovers, settings and deletions.
+ */
+final class LogSpace {
+  /** The log is mirrored, padded to twice its size, and allocated again for its next rewrite. */
+  private static final int STORED_BYTES_PER_ENTRY_BYTE = 8;
+
+  private static final long MIN_FREE_BYTES = 1 << 20;
+
+  private LogSpace() {}
+
+  /**
+   * Throws a 429 if the masters without room for {@code entryBytes} are needed for a majority. A
+   * minority of full disks refuses nothing.
+   */
+  static void checkFreeSpace(ClusterState state, Map<NodeId, NodeReport> reports, long entryBytes) {
+    long requiredBytes = MIN_FREE_BYTES + STORED_BYTES_PER_ENTRY_BYTE * entryBytes;
+    List<String> fullNames = new ArrayList<>();
+    int masterCount = 0;
+    int usableCount = 0;
+    for (NodeInfo node : state.nodes().values()) {
+      if (!node.masterEligible()) {
+        continue;
+      }
+      masterCount++;
+      NodeReport report = reports.get(node.getId());
+      if (node.online() && report != null && report.diskUsage().freeBytes() < requiredBytes) {
+        fullNames.add(node.name());
+      } else if (node.online()) {
+        usableCount++;
+      }
+    }
+    if (!fullNames.isEmpty() && 2 * usableCount <= masterCount) {
+      throw new Failure(
+              429,
+              "cluster_block_exception",
+              ("the disks of the masters %s are full, and this change of the metadata needs %d"
+                      + " free bytes; free space there, or delete an index")
+                  .formatted(fullNames, requiredBytes))
+          .toException();
+    }
+  }
+}
