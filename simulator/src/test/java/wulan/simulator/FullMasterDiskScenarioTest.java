@@ -17,8 +17,8 @@ import wulan.simulator.cluster.NodeProcess;
 import wulan.simulator.cluster.SimulatedNode;
 import wulan.state.MasterClient;
 import wulan.state.MasterRequest;
-import wulan.state.index.IndexMetadata;
 import wulan.state.admin.MetadataRequest;
+import wulan.state.index.IndexMetadata;
 import wulan.state.settings.Settings;
 
 /** Dedicated masters whose disks another program has filled. */

@@ -58,7 +58,8 @@ final class CommittedState {
   /** Returns whether the log has grown enough to be compacted, and if so starts counting again. */
   boolean takeSnapshotDue(boolean isLogShortOfSpace) {
     boolean due =
-        isLogShortOfSpace || state.version() - snapshotVersion >= entriesPerSnapshot
+        isLogShortOfSpace
+            || state.version() - snapshotVersion >= entriesPerSnapshot
             || bytesSinceSnapshot >= LOG_BYTES_PER_SNAPSHOT;
     if (due) {
       resetSnapshotCounters();
