@@ -145,7 +145,12 @@ final class ControlPlaneCluster {
           0,
           () ->
               new NodeReport(
-                  walPosition, pendingSyncNanos, new Disk.Usage(100, 50), 0, 0, unreachablePeers),
+                  walPosition,
+                  pendingSyncNanos,
+                  new Disk.Usage(100L << 30, 50L << 30),
+                  0,
+                  0,
+                  unreachablePeers),
           () -> false);
     }
 
