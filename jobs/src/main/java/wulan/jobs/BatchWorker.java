@@ -304,6 +304,7 @@ final class BatchWorker {
               new JobWrite(
                   index,
                   request.jobId(),
+                  request.startCount(),
                   request.streamIndex(),
                   request.after(),
                   batch.items(),

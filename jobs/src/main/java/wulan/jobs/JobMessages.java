@@ -41,6 +41,7 @@ final class JobMessages {
    * @param copyLimit the most documents that a batch with {@code tombstones} can copy
    * @param writeLimit for the source shard of a live reindex, or null
    * @param jobMillis the job's start, plus its age by the owner's monotonic clock; 0 if unknown
+   * @param startCount that of the sender's assignment as the owner; 0 if unknown
    */
   @TypeId(7362)
   record RunBatch(
@@ -55,7 +56,8 @@ final class JobMessages {
       @Since(value = 3, droppable = true) @Nullable JobDelays delays,
       @Since(value = 4, droppable = true) long copyLimit,
       @Since(value = 4, droppable = true) ScanRequest.@Nullable WriteLimit writeLimit,
-      @Since(value = 5, droppable = true) long jobMillis)
+      @Since(value = 5, droppable = true) long jobMillis,
+      @Since(value = 5, droppable = true) int startCount)
       implements Request<BatchResult> {}
 
   /**

@@ -72,6 +72,7 @@ final class StreamScheduler {
 
   private final JobContext context;
   private final long jobId;
+  private final int startCount;
   private final long startMillis;
   private final long startNanos;
   private final DocumentJob job;
@@ -109,6 +110,7 @@ final class StreamScheduler {
   StreamScheduler(JobContext context, Job record, DocumentJob job, long startNanos) {
     this.context = context;
     this.jobId = record.getId();
+    this.startCount = record.startCount();
     this.job = job;
     this.startMillis = record.header().startMillis();
     this.startNanos = startNanos;
@@ -408,7 +410,8 @@ final class StreamScheduler {
                   getDelays(),
                   copyLimit,
                   catchUp == null || throttle.isLimited() ? null : catchUp.findWriteLimit(),
-                  startMillis + Nanos.toMillis(context.scheduler().getNanos() - startNanos));
+                  startMillis + Nanos.toMillis(context.scheduler().getNanos() - startNanos),
+                  startCount);
             },
             Callback.createCallback(
                 callback::onSuccess,

@@ -106,7 +106,7 @@ record ModelIndex(
             new ShardId(metadata.uuid(), 0), new Query.Slice(0, 1), 0, reindex.startSeqNo);
     WriteItem.AdvanceCursor batch =
         new WriteItem.AdvanceCursor(
-            reindex.id, 0, JobPosition.START, new long[0], null, null, null);
+            reindex.id, 0, JobPosition.START, new long[0], null, null, null, 0);
     ModelIndex merged = this;
     for (JobWrite.Item item :
         new CopyItems(reindex.action, reindex.rules, metadata)

@@ -83,7 +83,7 @@ class JobResumptionTest {
             null,
             new WriteItem.Delete(),
             new WriteItem.AdvanceCursor(
-                JOB_ID, 0, JobPosition.START, new long[0], null, null, null));
+                JOB_ID, 0, JobPosition.START, new long[0], null, null, null, 0));
     WriteResolver.ShardView shard =
         new WriteResolver.ShardView(
             SHARD_ID,

@@ -103,7 +103,7 @@ class RemovedCopyTest {
             null,
             new WriteItem.Delete(),
             new WriteItem.AdvanceCursor(
-                JOB_ID, 0, JobPosition.START, new long[0], null, null, null));
+                JOB_ID, 0, JobPosition.START, new long[0], null, null, null, 0));
     Reply<WriteResponse.Outcome> batch = fixture.startWrite(first, advance, DELETE);
     fixture.runForMillis(500);
     Reply<SummaryRequest.Summary> summary =

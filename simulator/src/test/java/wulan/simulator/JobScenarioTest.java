@@ -34,6 +34,7 @@ import wulan.runtime.NodeRuntime;
 import wulan.runtime.WulanException;
 import wulan.runtime.memory.MemoryBudget;
 import wulan.runtime.network.Lane;
+import wulan.runtime.network.NodeAddress;
 import wulan.simulator.cluster.NodeProcess;
 import wulan.simulator.cluster.SimulatedNode;
 import wulan.simulator.fault.MessageKinds;
@@ -385,6 +386,7 @@ class JobScenarioTest extends JobScenarioFixture {
             destination,
             job.getId(),
             0,
+            0,
             JobPosition.START,
             List.of(
                 new JobWrite.Item(
@@ -460,6 +462,27 @@ class JobScenarioTest extends JobScenarioFixture {
     assertThat(listLiveIds()).containsExactly("d", "e", "f");
   }
 
+  /** The former owner gets no cluster state, and keeps asking for batches. */
+  @Test
+  void replacedOwnerWritesNoBatch() {
+    Job job = startJob(new JobAction.Delete(), 0.2);
+    simulation.runFor(Nanos.ofSeconds(2));
+    NodeAddress formerOwner = getClient().getIdentity().address();
+    NodeProcess observer = getPrimary().getProcess();
+    simulation
+        .getNetwork()
+        .addFilter(
+            (source, destination, message) ->
+                source.equals(formerOwner) || destination.equals(formerOwner)
+                    ? hasKind(message, "RunBatch")
+                    : !hasKind(message, "RunBatch") && !hasKind(message, "SummaryRequest"));
+
+    simulation.runFor(Nanos.ofSeconds(25));
+
+    assertThat(observer.getState().jobs().findJob(job.getId()).startCount()).isGreaterThan(1);
+    assertThat(readDocument(observer, "old", "c")).isNotNull();
+  }
+
   @Test
   void newOwnerKeepsTheThrottledTimeOfTheFormerOne() {
     Job job = startJob(new JobAction.Delete(), 0.2);
@@ -494,6 +517,7 @@ class JobScenarioTest extends JobScenarioFixture {
         new JobWrite(
             getState().getIndex("old").metadata(),
             job.getId(),
+            0,
             0,
             JobPosition.START,
             items,

@@ -145,6 +145,7 @@ public record WriteItem(String id, @Nullable String routing, Action action, Cond
    * @param confirmed see {@link JobCursor#confirmed}
    * @param seqNos the source sequence number of each later item; empty if they are ordered by ID
    * @param source the shard that the stream reads, for the origins of format version 3
+   * @param startCount that of the job's owner that has asked for the batch; 0 if unknown
    */
   @TypeId(5)
   public record AdvanceCursor(
@@ -154,7 +155,8 @@ public record WriteItem(String id, @Nullable String routing, Action action, Cond
       long[] seqNos,
       @Since(value = 3, droppable = true) @Nullable JobDelays delays,
       @Since(value = 3, droppable = true) @Nullable ShardId source,
-      @Since(4) @Nullable JobScript script)
+      @Since(4) @Nullable JobScript script,
+      @Since(value = 5, droppable = true) int startCount)
       implements Condition {}
 
   /**

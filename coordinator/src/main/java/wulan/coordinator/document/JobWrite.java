@@ -17,6 +17,7 @@ import wulan.state.index.IndexMetadata;
 /**
  * The writes of one batch of a job's stream. Each takes effect once, however often it is sent.
  *
+ * @param startCount see {@link WriteItem.AdvanceCursor#startCount}
  * @param confirmed see {@link JobCursor#confirmed}
  * @param items in ascending order of position
  * @param aliases null if the job names the index itself
@@ -24,6 +25,7 @@ import wulan.state.index.IndexMetadata;
 public record JobWrite(
     IndexMetadata index,
     long jobId,
+    int startCount,
     int streamIndex,
     JobPosition confirmed,
     List<Item> items,

@@ -87,7 +87,8 @@ final class JobWriteDispatch extends PrimaryDispatch<JobWrite.Item, WriteRespons
                   seqNos,
                   write.delays(),
                   write.source(),
-                  write.script())));
+                  write.script(),
+                  write.startCount())));
       batch.items.forEach(item -> items.add(item.write()));
       shards.add(
           new WriteRequest.Shard(

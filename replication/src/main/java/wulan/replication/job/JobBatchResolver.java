@@ -119,6 +119,21 @@ public final class JobBatchResolver {
         : 0;
   }
 
+  /**
+   * Returns a 409 if a shard's request is a batch that a replaced owner has asked for. Its
+   * successor reads the cursors only once, so a later batch would exceed the job's limit.
+   */
+  public static @Nullable Failure findReplacedOwner(ClusterState state, List<WriteItem> items) {
+    if (items.isEmpty()
+        || !(items.getFirst().condition() instanceof WriteItem.AdvanceCursor advance)) {
+      return null;
+    }
+    Job job = state.jobs().running().get(advance.jobId());
+    return job != null && advance.startCount() != 0 && advance.startCount() < job.startCount()
+        ? new Failure(409, "illegal_state_exception", "job [" + job.getId() + "] has a new owner")
+        : null;
+  }
+
   /** Returns whether a shard's request is a batch of a job that writes to its own source. */
   public static boolean isWriteByQuery(List<WriteItem> items) {
     return findJobId(items) != 0 && isMatch(items.getLast());

@@ -46,6 +46,9 @@ record WriteGuard(ClusterView clusterView, ReplicationGroup group, StoreDriver s
     if (refusal == null) {
       refusal = IndexSwap.findWriteRefusal(getLatestIndex(), write.jobId);
     }
+    if (refusal == null && write.jobId != 0) {
+      refusal = JobBatchResolver.findReplacedOwner(clusterView.getState(), write.request.items());
+    }
     return refusal != null ? refusal : findWriteBlock();
   }
 
