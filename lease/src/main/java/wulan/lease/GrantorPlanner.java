@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import wulan.runtime.NodeId;
 import wulan.state.ClusterState;
 import wulan.state.StateBuilder;
@@ -35,15 +36,19 @@ public final class GrantorPlanner {
    * Returns the table for the version that {@code builder} holds, which has no other table yet.
    *
    * @param voters the voters of the Raft group
+   * @param closesWitnesses whether to replace the witness group even if its members stay (rule 15)
    */
   public static GrantorTable planTable(
-      StateBuilder builder, List<Grantor> voters, long acknowledgedVersion) {
+      StateBuilder builder, List<Grantor> voters, long acknowledgedVersion, boolean closesWitnesses) {
     GrantorPlanner planner = new GrantorPlanner(builder);
     planner.groups.removeIf(
         group -> !group.isCurrent() && group.replacedVersion() <= acknowledgedVersion);
     planner.applyChanges(builder.getChanges());
-    planner.replaceGroup(GrantorGroup.Kind.VOTERS, voters);
-    planner.planWitnesses(acknowledgedVersion);
+    planner.planVoters(voters);
+    // The table is encoded in the format version of the base state.
+    WitnessQuorums quorums =
+        new WitnessQuorums(planner.state, voters, planner.baseState.formatVersion());
+    planner.planWitnesses(quorums, acknowledgedVersion, closesWitnesses);
     return new GrantorTable(planner.groups, 0);
   }
 
@@ -78,29 +83,42 @@ public final class GrantorPlanner {
                     .toList()));
   }
 
+  private void planVoters(List<Grantor> voters) {
+    GrantorGroup.Kind kind = GrantorGroup.Kind.VOTERS;
+    replaceGroup(kind, voters.isEmpty() ? null : new GrantorGroup(kind, voters, version, 0), false);
+  }
+
   /** One replacement is pending at a time, which bounds the table while nodes join. */
-  private void planWitnesses(long acknowledgedVersion) {
+  private void planWitnesses(WitnessQuorums quorums, long acknowledgedVersion, boolean isForced) {
     GrantorGroup.Kind kind = GrantorGroup.Kind.WITNESSES;
-    if (groups.stream().noneMatch(group -> group.kind() == kind && !group.isCurrent())) {
-      replaceGroup(
-          kind,
-          WitnessSelector.selectWitnesses(
-              state,
-              new GrantorTable(groups, 0).listCurrentMembers(kind),
-              node -> node.statusVersion() <= acknowledgedVersion));
+    if (groups.stream().anyMatch(group -> group.kind() == kind && !group.isCurrent())) {
+      return;
+    }
+    List<Grantor> witnesses =
+        WitnessSelector.selectWitnesses(
+            state,
+            new GrantorTable(groups, 0).listCurrentMembers(kind),
+            node -> node.statusVersion() <= acknowledgedVersion,
+            quorums::needsBalancing);
+    replaceGroup(
+        kind, witnesses.isEmpty() ? null : quorums.createGroup(witnesses, version), isForced);
+  }
+
+  /** Makes {@code next} the current group, unless an equivalent one is and may stay. */
+  private void replaceGroup(GrantorGroup.Kind kind, @Nullable GrantorGroup next, boolean isForced) {
+    GrantorGroup current = new GrantorTable(groups, 0).findCurrentGroup(kind);
+    if (!isForced && current != null && next != null && hasSameQuorums(current, next)) {
+      return;
+    }
+    groups.replaceAll(group -> group.equals(current) ? group.withReplacedVersion(version) : group);
+    if (next != null) {
+      groups.add(next);
     }
   }
 
-  private void replaceGroup(GrantorGroup.Kind kind, List<Grantor> members) {
-    List<Grantor> currentMembers = new GrantorTable(groups, 0).listCurrentMembers(kind);
-    if (Set.copyOf(members).equals(Set.copyOf(currentMembers))) {
-      return;
-    }
-    groups.replaceAll(
-        group ->
-            group.kind() == kind && group.isCurrent() ? group.withReplacedVersion(version) : group);
-    if (!members.isEmpty()) {
-      groups.add(new GrantorGroup(kind, members, version, 0));
-    }
+  private static boolean hasSameQuorums(GrantorGroup first, GrantorGroup second) {
+    return Set.copyOf(first.members()).equals(Set.copyOf(second.members()))
+        && first.largeQuorum() == second.largeQuorum()
+        && first.minorityIds().equals(second.minorityIds());
   }
 }

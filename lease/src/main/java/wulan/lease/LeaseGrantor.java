@@ -28,6 +28,9 @@ public final class LeaseGrantor {
   private final NodeIdentity identity;
   private final ClusterState state;
 
+  /** The first applied version that has this process, or 0. */
+  private final long joinVersion;
+
   /** The latest version that is required of every node. */
   private final long commonVersion;
 
@@ -36,16 +39,18 @@ public final class LeaseGrantor {
 
   /** Creates the grantor of the process {@code identity}, which has applied no state. */
   public LeaseGrantor(NodeIdentity identity) {
-    this(identity, ClusterState.EMPTY, 0, TreePMap.empty());
+    this(identity, ClusterState.EMPTY, 0, 0, TreePMap.empty());
   }
 
   private LeaseGrantor(
       NodeIdentity identity,
       ClusterState state,
+      long joinVersion,
       long commonVersion,
       PSortedMap<NodeId, Long> nodeVersions) {
     this.identity = identity;
     this.state = state;
+    this.joinVersion = joinVersion;
     this.commonVersion = commonVersion;
     this.nodeVersions = nodeVersions;
   }
@@ -62,8 +67,10 @@ public final class LeaseGrantor {
         "version %s does not follow version %s",
         version,
         state.version());
+    long newJoinVersion =
+        joinVersion == 0 && newState.findProcess(identity) != null ? version : joinVersion;
     if (changes == null || changes.stream().anyMatch(this::isRequiredOfAllNodes)) {
-      return new LeaseGrantor(identity, newState, version, TreePMap.empty());
+      return new LeaseGrantor(identity, newState, newJoinVersion, version, TreePMap.empty());
     }
     PSortedMap<NodeId, Long> versions = nodeVersions;
     for (StateChange change : changes) {
@@ -71,11 +78,26 @@ public final class LeaseGrantor {
         versions = versions.plus(nodeId, version);
       }
     }
-    return new LeaseGrantor(identity, newState, commonVersion, versions);
+    return new LeaseGrantor(identity, newState, newJoinVersion, commonVersion, versions);
   }
 
-  /** Returns the reply to {@code request}, or null if this process must not answer it. */
-  public @Nullable LeaseReply handleRequest(NodeIdentity sender, LeaseRequest request) {
+  /**
+   * Returns the version up to which this process is open for each witness group (rule 12). An
+   * earlier process of this node can have been open for any group from before this one's join.
+   *
+   * @param voterLossVersion the latest version that this process has had without the voters, or 0
+   */
+  public long computeOpenedVersion(long voterLossVersion) {
+    return joinVersion == 0 ? Long.MAX_VALUE : Math.max(joinVersion - 1, voterLossVersion);
+  }
+
+  /**
+   * Returns the reply to {@code request}, or null if this process must not answer it.
+   *
+   * @param voterLossVersion as in {@link #computeOpenedVersion}
+   */
+  public @Nullable LeaseReply handleRequest(
+      NodeIdentity sender, LeaseRequest request, long voterLossVersion) {
     // Rule 2: an earlier process of this node can have reported any version before this one's join.
     if (state.findProcess(identity) == null
         || request.clusterUuid() != state.clusterUuid()
@@ -86,7 +108,8 @@ public final class LeaseGrantor {
         sender.bootId(),
         request.sentNanos(),
         nodeVersions.getOrDefault(sender.id(), commonVersion),
-        state.lineage().position());
+        state.lineage().position(),
+        computeOpenedVersion(voterLossVersion));
   }
 
   private boolean isRequiredOfAllNodes(StateChange change) {

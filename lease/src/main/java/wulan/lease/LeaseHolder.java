@@ -30,7 +30,7 @@ public final class LeaseHolder {
   /** Beyond this, a reply replaces the latest pending one, so the oldest ones still complete. */
   private static final int MAX_PENDING_REPLY_COUNT = 8;
 
-  /** The consecutive rounds without progress of the voters that end a suspension of fallbacks. */
+  /** The consecutive rounds without progress of the voters after which they count as lost. */
   private static final int SILENT_ROUND_COUNT = 2;
 
   /**
@@ -50,6 +50,9 @@ public final class LeaseHolder {
 
     long answeredNanos;
     long confirmedNanos;
+
+    /** Whether a confirmed reply has shown this grantor as open for the current witness group. */
+    boolean isOpen;
   }
 
   private final NodeIdentity identity;
@@ -94,7 +97,7 @@ public final class LeaseHolder {
     long answerNanos = computeAnswerNanos(GrantorGroup.Kind.VOTERS);
     silentRoundCount = answerNanos > voterAnswerNanos ? 0 : silentRoundCount + 1;
     voterAnswerNanos = answerNanos;
-    boolean suspended = nowNanos < suspensionEndNanos && silentRoundCount < SILENT_ROUND_COUNT;
+    boolean suspended = nowNanos < suspensionEndNanos && !hasLostVoters();
     boolean fallsBack = !suspended && answerNanos < roundNanos;
     boolean asksAll = fallsBack || nowNanos >= nextKeepaliveNanos;
     if (asksAll) {
@@ -120,6 +123,11 @@ public final class LeaseHolder {
         new LeaseRequest(state.clusterUuid(), nowNanos, state.lineage().position()),
         addresses,
         fallbackAddresses);
+  }
+
+  /** Returns whether no majority of the voters had answered for two rounds before the latest. */
+  public boolean hasLostVoters() {
+    return silentRoundCount >= SILENT_ROUND_COUNT;
   }
 
   /**
@@ -176,14 +184,12 @@ public final class LeaseHolder {
         LeaseReply reply = replies.remove();
         if (!state.hasDivergedFrom(reply.position())) {
           progress.confirmedNanos = reply.sentNanos();
+          progress.isOpen |= showsOpenWitness(reply, state);
         }
       }
     }
     for (GrantorGroup group : table.groups()) {
-      long sentNanos =
-          group.isCurrent()
-              ? computeMajorityNanos(group.members(), progress -> progress.confirmedNanos)
-              : 0;
+      long sentNanos = group.isCurrent() ? computeGrantNanos(group) : 0;
       if (sentNanos > 0) {
         expiryNanos = Math.max(expiryNanos, sentNanos + LeaseTimeouts.LEASE_NANOS);
       }
@@ -220,6 +226,9 @@ public final class LeaseHolder {
     if (state.grantors() == table) {
       return;
     }
+    if (getWitnessGroupVersion(state.grantors()) != getWitnessGroupVersion(table)) {
+      grantors.values().forEach(progress -> progress.isOpen = false);
+    }
     table = state.grantors();
     Set<Grantor> members = new LinkedHashSet<>();
     for (GrantorGroup.Kind kind : GrantorGroup.Kind.values()) {
@@ -227,6 +236,19 @@ public final class LeaseHolder {
     }
     grantors.keySet().retainAll(members);
     members.forEach(member -> grantors.computeIfAbsent(member, _ -> new GrantorProgress()));
+  }
+
+  private static long getWitnessGroupVersion(GrantorTable table) {
+    GrantorGroup group = table.findCurrentGroup(GrantorGroup.Kind.WITNESSES);
+    return group == null ? 0 : group.createdVersion();
+  }
+
+  /** {@code force-master} reuses version numbers, so those of another generation prove nothing. */
+  private static boolean showsOpenWitness(LeaseReply reply, ClusterState state) {
+    GrantorGroup group = state.grantors().findCurrentGroup(GrantorGroup.Kind.WITNESSES);
+    return group != null
+        && group.isOpenedBy(reply.openedVersion())
+        && reply.position().generation() == state.lineage().position().generation();
   }
 
   private void decideRace() {
@@ -241,20 +263,45 @@ public final class LeaseHolder {
     }
   }
 
+  /** Returns the latest round that {@code group} has granted, or 0 (rules 4, 13 and 17). */
+  private long computeGrantNanos(GrantorGroup group) {
+    ToLongFunction<GrantorProgress> getConfirmedNanos = progress -> progress.confirmedNanos;
+    // The barrier counts an open witness for no later version, so it need not confirm any round.
+    ToLongFunction<GrantorProgress> getWaivedNanos =
+        progress -> progress.isOpen ? Long.MAX_VALUE : progress.confirmedNanos;
+    long sentNanos = computeMajorityNanos(group.members(), getConfirmedNanos);
+    if (group.largeQuorum() > 0) {
+      List<Grantor> voters = table.listCurrentMembers(GrantorGroup.Kind.VOTERS);
+      long voterNanos = computeQuorumNanos(voters, 1, getConfirmedNanos);
+      long largeNanos = computeQuorumNanos(group.members(), group.largeQuorum(), getWaivedNanos);
+      sentNanos = Math.min(sentNanos, Math.max(voterNanos, largeNanos));
+    }
+    if (!group.minorityIds().isEmpty()) {
+      sentNanos = Math.min(sentNanos, computeQuorumNanos(group.listMinority(), 1, getWaivedNanos));
+    }
+    return sentNanos;
+  }
+
   /** Returns the latest round that a majority of the current group has answered, or 0. */
   private long computeAnswerNanos(GrantorGroup.Kind kind) {
-    List<Grantor> members = table.listCurrentMembers(kind);
-    return members.isEmpty()
-        ? 0
-        : computeMajorityNanos(members, progress -> progress.answeredNanos);
+    return computeMajorityNanos(table.listCurrentMembers(kind), progress -> progress.answeredNanos);
   }
 
   /** Returns the latest time that more than half of {@code members} have reached (rule 4). */
   private long computeMajorityNanos(
       List<Grantor> members, ToLongFunction<GrantorProgress> getNanos) {
+    return computeQuorumNanos(members, members.size() / 2 + 1, getNanos);
+  }
+
+  /** Returns the latest time that {@code quorum} of {@code members} have reached, or 0. */
+  private long computeQuorumNanos(
+      List<Grantor> members, int quorum, ToLongFunction<GrantorProgress> getNanos) {
+    if (members.size() < quorum) {
+      return 0;
+    }
     long[] times = new long[members.size()];
     Arrays.setAll(times, index -> getNanos.applyAsLong(grantors.get(members.get(index))));
     Arrays.sort(times);
-    return times[(times.length - 1) / 2];
+    return times[times.length - quorum];
   }
 }

@@ -11,9 +11,11 @@ import wulan.state.StateLineage;
  *
  * @param requiredVersion the state version that the holder must apply before this reply counts
  * @param position the grantor's applied state
+ * @param openedVersion the grantor is open for each witness group up to this version
  */
 @TypeId(4702)
 @Since(4)
 public record LeaseReply(
-    long receiverBootId, long sentNanos, long requiredVersion, StateLineage.Position position)
+    long receiverBootId, long sentNanos, long requiredVersion, StateLineage.Position position,
+    @Since(value = 5, droppable = true) long openedVersion)
     implements Message {}

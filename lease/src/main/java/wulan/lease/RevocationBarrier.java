@@ -1,6 +1,9 @@
 package wulan.lease;
 
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -17,14 +20,19 @@ import wulan.state.node.NodeInfo;
  * changes up to that version that are {@linkplain LeaseGrantor required} of it. Not thread-safe.
  *
  * <p>A version is acknowledged when every node that may hold a lease has applied it, or {@link
- * LeaseTimeouts#REVOCATION_NANOS} after at least half of every listed group has (rule 6). A closed
- * or refused connection proves nothing, because a firewall causes it too.
+ * LeaseTimeouts#REVOCATION_NANOS} after at least half of every listed group has (rule 6). Fewer
+ * witnesses can suffice if they are closed (rules 14 and 17). A closed or refused connection proves nothing,
+ * because a firewall causes it too.
  */
 public final class RevocationBarrier {
+  /** The versions of one heartbeat. Those of two messages would not describe the same moment. */
+  private record GrantorReport(NodeIdentity process, long appliedVersion, long openedVersion) {}
+
   private final ToLongFunction<NodeIdentity> reportedVersions;
   private final RevocationTimer timer = new RevocationTimer(LeaseTimeouts.REVOCATION_NANOS);
 
   private final Set<NodeId> grantorIds = new HashSet<>();
+  private final Map<NodeId, GrantorReport> grantorReports = new HashMap<>();
   private ClusterState state = ClusterState.EMPTY;
   private Set<NodeId> replacedNodes = Set.of();
   private long acknowledgedVersion;
@@ -82,8 +90,30 @@ public final class RevocationBarrier {
     state.grantors().groups().stream()
         .flatMap(group -> group.members().stream())
         .forEach(member -> grantorIds.add(member.id()));
+    grantorReports.keySet().retainAll(grantorIds);
     checkAllNodes();
     checkGroups(nowNanos);
+  }
+
+  /** Records the versions of a heartbeat of {@code sender}. Call {@link #handleReport} next. */
+  public void recordHeartbeat(NodeIdentity sender, long appliedVersion, long openedVersion) {
+    if (grantorIds.contains(sender.id()) && state.findProcess(sender) != null) {
+      grantorReports.put(sender.id(), new GrantorReport(sender, appliedVersion, openedVersion));
+    }
+  }
+
+  /** Returns whether a replacement of the current witness group would close a member (rule 15). */
+  public boolean hasOpenWitness() {
+    GrantorGroup group = state.grantors().findCurrentGroup(GrantorGroup.Kind.WITNESSES);
+    return group != null
+        && group.hasClosedQuorum()
+        && group.members().stream()
+            .map(this::findReport)
+            .anyMatch(
+                report ->
+                    report != null
+                        && report.appliedVersion() >= group.createdVersion()
+                        && group.isOpenedBy(report.openedVersion()));
   }
 
   /** Handles a higher reported version of {@code nodeId}. */
@@ -148,22 +178,69 @@ public final class RevocationBarrier {
       return;
     }
     long version = state.version();
-    for (GrantorGroup group : state.grantors().groups()) {
-      // Rule 1: a node that lacks the replacement of a group still asks that group.
-      if (group.isCurrent() || group.replacedVersion() > acknowledgedVersion) {
-        version = Math.min(version, computeGroupVersion(group));
-      }
+    for (GrantorGroup group : listAwaitedGroups()) {
+      version = Math.min(version, computeGroupVersion(group));
     }
     if (version > acknowledgedVersion) {
       timer.addVersion(version, nowNanos);
     }
   }
 
+  /** Rule 1: a node that lacks the replacement of a group still asks that group. */
+  private List<GrantorGroup> listAwaitedGroups() {
+    return state.grantors().groups().stream()
+        .filter(group -> group.isCurrent() || group.replacedVersion() > acknowledgedVersion)
+        .toList();
+  }
+
   /** Returns the highest version that a node must apply to obtain a lease from {@code group}. */
   private long computeGroupVersion(GrantorGroup group) {
-    long[] versions =
-        group.members().stream().mapToLong(this::computeGrantorVersion).sorted().toArray();
-    return Math.max(group.createdVersion(), versions[versions.length / 2]);
+    List<Grantor> members = group.members();
+    long version =
+        computeBlockingVersion(members, members.size() / 2 + 1, this::computeGrantorVersion);
+    ToLongFunction<Grantor> getClosedVersion = member -> computeClosedVersion(member, group);
+    if (group.largeQuorum() > 0) {
+      long closedVersion = computeBlockingVersion(members, group.largeQuorum(), getClosedVersion);
+      version = Math.max(version, Math.min(closedVersion, computeLowestVoterVersion()));
+    }
+    if (!group.minorityIds().isEmpty()) {
+      version = Math.max(version, computeBlockingVersion(group.listMinority(), 1, getClosedVersion));
+    }
+    return Math.max(group.createdVersion(), version);
+  }
+
+  /** Returns the highest version that some member of every {@code quorum} of members has. */
+  private static long computeBlockingVersion(
+      List<Grantor> members, int quorum, ToLongFunction<Grantor> getVersion) {
+    return members.stream().mapToLong(getVersion).sorted().toArray()[quorum - 1];
+  }
+
+  /** Returns the version that every voter of every awaited group has. */
+  private long computeLowestVoterVersion() {
+    return listAwaitedGroups().stream()
+        .filter(group -> group.kind() == GrantorGroup.Kind.VOTERS)
+        .flatMap(group -> group.members().stream())
+        .mapToLong(this::computeGrantorVersion)
+        .min()
+        .orElse(0);
+  }
+
+  /**
+   * Returns a version that {@code witness} has had while it was closed for {@code group}, or 0. A
+   * stop proves nothing here, because holders remember that a witness was open.
+   */
+  private long computeClosedVersion(Grantor witness, GrantorGroup group) {
+    GrantorReport report = findReport(witness);
+    return report == null || group.isOpenedBy(report.openedVersion()) ? 0 : report.appliedVersion();
+  }
+
+  /** Returns the latest report of the registered process of {@code grantor}, or null. */
+  private @Nullable GrantorReport findReport(Grantor grantor) {
+    NodeInfo node = grantor.findNode(state);
+    GrantorReport report = grantorReports.get(grantor.id());
+    return node != null && report != null && report.process().equals(node.identity())
+        ? report
+        : null;
   }
 
   /** Returns a version that {@code grantor} has applied whenever it answers from now on. */

@@ -33,9 +33,10 @@ final class WitnessSelector {
    * ones, and then nodes that are not slow. The order is that of their IDs.
    *
    * @param isReplaceable whether an offline witness can leave the group
+   * @param needsBalancing whether the given nodes must be balanced even if only two then remain
    */
   static List<Grantor> selectWitnesses(
-      ClusterState state, List<Grantor> current, Predicate<NodeInfo> isReplaceable) {
+      ClusterState state, List<Grantor> current, Predicate<NodeInfo> isReplaceable, Predicate<List<NodeInfo>> needsBalancing) {
     Set<Grantor> members = Set.copyOf(current);
     Predicate<NodeInfo> isMember = node -> members.contains(Grantor.createGrantor(node.identity()));
     List<NodeInfo> candidates =
@@ -52,7 +53,9 @@ final class WitnessSelector {
                     .thenComparing(node -> node.slow() && !isMember.test(node)))
             .toList();
     List<NodeInfo> selected = spreadNodes(candidates);
-    limitLargestDomain(selected, hasTwoComparableZones(candidates));
+    if (listMinority(selected).size() > 1 || needsBalancing.test(selected)) {
+      limitLargestDomain(selected, hasTwoComparableZones(candidates));
+    }
     current.stream()
         .map(member -> member.findNode(state))
         .filter(Objects::nonNull)
@@ -89,24 +92,31 @@ final class WitnessSelector {
   }
 
   /**
-   * Leaves at most half of {@code selected} in one zone, or on one host if there is one zone, so
-   * that its loss stalls nothing. Unless {@code dropsAnySurplus} is set, it does nothing if that
-   * would drop more than a third of them.
+   * Leaves at most half of {@code selected} in one domain, so that its loss stalls nothing. Unless
+   * {@code dropsAnySurplus} is set, it does nothing if that would drop more than a third of them.
    */
   private static void limitLargestDomain(List<NodeInfo> selected, boolean dropsAnySurplus) {
-    long zoneCount = selected.stream().map(NodeInfo::zone).distinct().count();
-    Function<NodeInfo, String> getDomain =
-        zoneCount > 1 ? NodeInfo::zone : WitnessSelector::getHost;
-    for (List<NodeInfo> domain :
-        selected.stream().collect(Collectors.groupingBy(getDomain)).values()) {
-      int surplusCount = 2 * domain.size() - selected.size();
-      if (surplusCount > 0) {
-        if (dropsAnySurplus || 3 * surplusCount <= selected.size()) {
-          selected.removeAll(domain.subList(domain.size() - surplusCount, domain.size()));
-        }
-        return;
-      }
+    List<NodeInfo> minority = listMinority(selected);
+    int surplusCount = selected.size() - 2 * minority.size();
+    if (!minority.isEmpty() && (dropsAnySurplus || 3 * surplusCount <= selected.size())) {
+      selected.removeAll(
+          selected.stream().filter(node -> !minority.contains(node)).skip(minority.size()).toList());
     }
+  }
+
+  /** Returns the {@code nodes} outside a domain that has more than half of them, if one has. */
+  static List<NodeInfo> listMinority(List<NodeInfo> nodes) {
+    return nodes.stream().collect(Collectors.groupingBy(selectDomainFunction(nodes))).values().stream()
+        .filter(domain -> 2 * domain.size() > nodes.size())
+        .flatMap(domain -> nodes.stream().filter(node -> !domain.contains(node)))
+        .toList();
+  }
+
+  /** A node's <em>domain</em> is its zone, or its host if all {@code nodes} are in one zone. */
+  static Function<NodeInfo, String> selectDomainFunction(List<NodeInfo> nodes) {
+    return nodes.stream().map(NodeInfo::zone).distinct().count() > 1
+        ? NodeInfo::zone
+        : WitnessSelector::getHost;
   }
 
   /**

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.network.NodeAddress;
 import wulan.state.ClusterState;
 import wulan.state.StateChange;
+import wulan.state.StateLineage;
 import wulan.state.lease.GrantorGroup;
 import wulan.state.lease.GrantorTable;
 import wulan.state.node.NodeInfo;
@@ -85,6 +88,31 @@ class LeaseHolderTest {
     assertThat(holder.getExpiryNanos()).isZero();
   }
 
+  /** Rule 13. A process of a history that an operator has given up can have a higher version. */
+  @ParameterizedTest
+  @CsvSource({"0,true", "1,false"})
+  void openWitnessCountsOnlyInTheSameGeneration(long generationDifference, boolean expectsLease) {
+    GrantorGroup group =
+        new GrantorGroup(
+            GrantorGroup.Kind.WITNESSES, TestStates.listGrantors(witnesses), 3, 0, 3, List.of());
+    state =
+        TestStates.applyChanges(
+            state,
+            List.of(
+                new StateChange.AcceptRollback(1),
+                new StateChange.PutGrantors(new GrantorTable(List.of(group), 0))));
+    StateLineage.Position position = new StateLineage.Position(1 - generationDifference, 0, 100);
+    long sentNanos = startRound().request().sentNanos();
+    holder.handleReply(
+        witnesses.getLast().identity(),
+        new LeaseReply(identity.bootId(), sentNanos, 0, position, 100),
+        state);
+
+    answerRound(startRound(), witnesses.subList(0, 2), 0);
+
+    assertThat(holder.getExpiryNanos() > nowNanos).isEqualTo(expectsLease);
+  }
+
   /** Under a stream of metadata changes, the latest reply can always be ahead of a late node. */
   @Test
   void oldestPendingRoundCompletesWhenItsVersionIsApplied() {
@@ -119,7 +147,8 @@ class LeaseHolderTest {
         identity.bootId(),
         round.request().sentNanos(),
         requiredVersion,
-        state.lineage().position());
+        state.lineage().position(),
+        0);
   }
 
   private static List<NodeAddress> listAddresses(List<NodeInfo> nodes) {

@@ -12,7 +12,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.state.ClusterState;
 import wulan.state.lease.Grantor;
 import wulan.state.node.NodeInfo;
@@ -37,24 +36,11 @@ class WitnessSelectorTest {
   void spreadsOverZones(String nodeCounts, String expectedCounts) {
     ClusterState state = createZonedState(nodeCounts);
 
-    List<Grantor> witnesses = WitnessSelector.selectWitnesses(state, List.of(), _ -> true);
+    List<Grantor> witnesses = WitnessSelector.selectWitnesses(state, List.of(), _ -> true, _ -> true);
 
     assertThat(countBy(witnesses, witness -> witness.findNode(state).zone()))
         .containsExactlyElementsOf(parseCounts(expectedCounts));
-    assertThat(WitnessSelector.selectWitnesses(state, witnesses, _ -> true)).isEqualTo(witnesses);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A zone with under a quarter of the data nodes can have under half of the witnesses.",
-      withExceptions = AssertionError.class)
-  void halfOfTheWitnessesSurviveTheLossOfAMuchLargerZone() {
-    ClusterState state = createZonedState("5 1");
-
-    List<Grantor> witnesses = WitnessSelector.selectWitnesses(state, List.of(), _ -> true);
-
-    assertThat(countBy(witnesses, witness -> witness.findNode(state).zone()))
-        .allMatch(witnessCount -> 2 * witnessCount <= witnesses.size());
+    assertThat(WitnessSelector.selectWitnesses(state, witnesses, _ -> true, _ -> true)).isEqualTo(witnesses);
   }
 
   @ParameterizedTest
@@ -68,7 +54,7 @@ class WitnessSelectorTest {
 
     List<Grantor> witnesses =
         WitnessSelector.selectWitnesses(
-            TestStates.putNodes(ClusterState.EMPTY, nodes), List.of(), _ -> true);
+            TestStates.putNodes(ClusterState.EMPTY, nodes), List.of(), _ -> true, _ -> true);
 
     assertThat(countBy(witnesses, witness -> witness.address().host()))
         .containsExactlyElementsOf(parseCounts(expectedCounts));
@@ -83,8 +69,8 @@ class WitnessSelectorTest {
             TestStates.putNodes(ClusterState.EMPTY, nodes),
             List.of(nodes.getLast().withStatus(false, 2)));
 
-    assertThat(WitnessSelector.selectWitnesses(state, current, _ -> false)).isEqualTo(current);
-    assertThat(WitnessSelector.selectWitnesses(state, current, _ -> true))
+    assertThat(WitnessSelector.selectWitnesses(state, current, _ -> false, _ -> true)).isEqualTo(current);
+    assertThat(WitnessSelector.selectWitnesses(state, current, _ -> true, _ -> true))
         .hasSize(15)
         .containsAll(current.subList(0, 14))
         .doesNotContain(current.getLast());
@@ -101,7 +87,7 @@ class WitnessSelectorTest {
                 nodes.get(1).withStatus(false, 2),
                 nodes.get(2).withStatus(false, 3)));
 
-    assertThat(WitnessSelector.selectWitnesses(state, TestStates.listGrantors(nodes), _ -> true))
+    assertThat(WitnessSelector.selectWitnesses(state, TestStates.listGrantors(nodes), _ -> true, _ -> true))
         .isEqualTo(TestStates.listGrantors(List.of(nodes.get(0), nodes.get(2))));
   }
 

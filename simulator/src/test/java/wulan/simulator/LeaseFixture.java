@@ -12,6 +12,7 @@ import wulan.api.search.Hit;
 import wulan.api.search.SearchResponse;
 import wulan.api.write.WriteResult;
 import wulan.coordinator.search.routing.Preference;
+import wulan.lease.LeaseReply;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
@@ -28,6 +29,7 @@ import wulan.simulator.history.SearchCall;
 import wulan.simulator.history.WriteCall;
 import wulan.state.ClusterState;
 import wulan.state.index.IndexMetadata;
+import wulan.state.lease.GrantorGroup;
 import wulan.state.node.NodeInfo;
 import wulan.state.settings.Settings;
 import wulan.state.shard.ShardCopy;
@@ -36,6 +38,7 @@ import wulan.state.shard.ShardRouting;
 /** A cluster with one shard of two copies and one document, and the steps of lease scenarios. */
 final class LeaseFixture {
   private static final List<String> IDS = List.of("a");
+  private static final long TIMEOUT_NANOS = Nanos.ofSeconds(10);
 
   final CheckedCluster checked;
   final SimulatedCluster cluster;
@@ -56,7 +59,11 @@ final class LeaseFixture {
 
   /** Creates three masters and {@code dataNodeCount} data nodes, all stopped. */
   LeaseFixture(long seed, int dataNodeCount) {
-    checked = new CheckedCluster(new Simulation(seed), ClusterShape.createShape(dataNodeCount, 1));
+    this(seed, ClusterShape.createShape(dataNodeCount, 1));
+  }
+
+  LeaseFixture(long seed, ClusterShape shape) {
+    checked = new CheckedCluster(new Simulation(seed), shape);
     cluster = checked.cluster;
     simulation = checked.simulation;
     network = simulation.getNetwork();
@@ -67,9 +74,8 @@ final class LeaseFixture {
     List<SimulatedNode> dataNodes = cluster.listDataNodes();
     dataNodes.subList(dataNodeCount, dataNodes.size()).forEach(this::holdNode);
     checked.supervisor.superviseNodes();
-    simulation.runUntil(
-        () -> getState().nodes().size() == cluster.listMasters().size() + dataNodeCount,
-        Nanos.ofSeconds(30));
+    int nodeCount = cluster.listNodes().size() - dataNodes.size() + dataNodeCount;
+    simulation.runUntil(() -> getState().nodes().size() == nodeCount, Nanos.ofSeconds(30));
     simulation.runFor(Nanos.ofSeconds(1));
     checked.admin.createIndex(
         cluster.listMasters().getFirst().getProcess(),
@@ -251,6 +257,43 @@ final class LeaseFixture {
   void assertReplicaIsFenced(WriteCall write, long timeoutNanos) {
     awaitSeqNo(write, timeoutNanos);
     assertThat(hasLease(replica)).as("the replica holds a lease").isFalse();
+  }
+
+  /** Returns in the event that acknowledges a new field. */
+  void addField() {
+    AtomicBoolean acknowledged = new AtomicBoolean();
+    checked.admin.addField(primary.getProcess(), index.uuid(), () -> acknowledged.set(true));
+    simulation.runUntil(acknowledged::get, TIMEOUT_NANOS);
+  }
+
+  void assertReplicaGetsNoLease() {
+    assertThat(simulation.tryRunUntil(() -> hasLease(replica), TIMEOUT_NANOS))
+        .as("the replica gets a lease")
+        .isFalse();
+  }
+
+  /** Drops the voters' lease replies to {@code nodes} until cancelled, which opens them. */
+  Cancellable blockVoterReplies(List<SimulatedNode> nodes) {
+    return addFilter(
+        (source, destination, message) ->
+            !(message instanceof LeaseReply
+                && cluster.getNode(source).isMasterEligible()
+                && nodes.contains(cluster.getNode(destination))));
+  }
+
+  /** Gives each node, masters first, the zone that one letter of {@code zones} names. */
+  void setZones(String zones) {
+    for (int index = 0; index < zones.length(); index++) {
+      cluster.listNodes().get(index).setZone(zones.substring(index, index + 1));
+    }
+  }
+
+  List<SimulatedNode> listZone(String zone) {
+    return cluster.listNodes().stream().filter(node -> node.getZone().equals(zone)).toList();
+  }
+
+  GrantorGroup getWitnessGroup() {
+    return getState().grantors().findCurrentGroup(GrantorGroup.Kind.WITNESSES);
   }
 
   boolean hasLease(SimulatedNode node) {

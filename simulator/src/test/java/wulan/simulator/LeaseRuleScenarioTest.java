@@ -3,7 +3,6 @@ package wulan.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,6 +13,7 @@ import wulan.master.protocol.Heartbeat;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
+import wulan.runtime.codec.FormatVersions;
 import wulan.simulation.SimulatedDisk;
 import wulan.simulation.Simulation;
 import wulan.simulator.cluster.SimulatedNode;
@@ -26,6 +26,9 @@ import wulan.state.lease.GrantorGroup;
  * docs/internals/state-lease.md}: without that rule, the replica serves a state that lacks an
  * acknowledged change. {@code LeaseChecker} runs after every event, and each test ends with all
  * checks of a random run.
+ *
+ * <p>The clusters have format version 4, in which a majority of the witnesses always grants a lease,
+ * as it does later if they are open. Closed witnesses would hide the absence of a rule.
  */
 class LeaseRuleScenarioTest {
   private static final long SEED = Long.getLong("wulan.seed", 1);
@@ -66,7 +69,7 @@ class LeaseRuleScenarioTest {
       witness.startNode();
     }
 
-    assertReplicaGetsNoLease();
+    fixture.assertReplicaGetsNoLease();
   }
 
   /** Rules 3 and 4. The replica's node stays online, and all grantors answer it. */
@@ -88,7 +91,7 @@ class LeaseRuleScenarioTest {
     fixture.separateNodes(List.of(replica), List.of(fixture.getLeader()));
     awaitAcknowledgedMark(replica);
 
-    assertReplicaGetsNoLease();
+    fixture.assertReplicaGetsNoLease();
   }
 
   /** Rule 3. The replica would keep asking the old witnesses after the master has dropped them. */
@@ -110,9 +113,9 @@ class LeaseRuleScenarioTest {
   void metadataChangeIsRequired() {
     startCluster(5, 5);
     fixture.blockPublications(List.of(replica));
-    addField();
+    fixture.addField();
 
-    assertReplicaGetsNoLease();
+    fixture.assertReplicaGetsNoLease();
   }
 
   /** The exemption of rule 3: a node that lags keeps its lease through the failover of others. */
@@ -160,9 +163,9 @@ class LeaseRuleScenarioTest {
     delayRepliesToReplica(Nanos.ofSeconds(1));
     simulation.runFor(Nanos.ofSeconds(1));
     fixture.blockPublications(List.of(replica));
-    addField();
+    fixture.addField();
 
-    assertReplicaGetsNoLease();
+    fixture.assertReplicaGetsNoLease();
   }
 
   /** Rule 4. Each process has its own clock origin, so an old send time can lie in the future. */
@@ -177,9 +180,9 @@ class LeaseRuleScenarioTest {
     }
     simulation.runFor(Nanos.ofSeconds(1));
     fixture.blockPublications(List.of(replica));
-    addField();
+    fixture.addField();
 
-    assertReplicaGetsNoLease();
+    fixture.assertReplicaGetsNoLease();
   }
 
   /** Rule 5. */
@@ -255,7 +258,7 @@ class LeaseRuleScenarioTest {
       simulation.runUntil(() -> fixture.hasLease(replica), TIMEOUT_NANOS);
       simulation.runFor(Nanos.ofMillis(200 + phaseMillis));
       Cancellable block = fixture.blockPublications(List.of(replica));
-      addField();
+      fixture.addField();
       assertThat(fixture.hasLease(replica)).isFalse();
       block.cancelTask();
     }
@@ -300,7 +303,7 @@ class LeaseRuleScenarioTest {
     simulation.runFor(Nanos.ofSeconds(5));
 
     fixture.assertReplicaIsFenced(fixture.startWrite(primary), TIMEOUT_NANOS);
-    assertReplicaGetsNoLease();
+    fixture.assertReplicaGetsNoLease();
     wipeNode(original);
   }
 
@@ -382,6 +385,7 @@ class LeaseRuleScenarioTest {
   }
 
   private void startCluster(int runningCount) {
+    fixture.cluster.setInitialFormatVersion(FormatVersions.MIN_CLUSTER);
     fixture.startCluster(runningCount);
     simulation = fixture.simulation;
     primary = fixture.primary;
@@ -400,14 +404,6 @@ class LeaseRuleScenarioTest {
         fixture.index.uuid(),
         IndexSettings.REPLICA_COUNT.key(),
         replicaCount);
-  }
-
-  /** Returns in the event that acknowledges a new field. */
-  private void addField() {
-    AtomicBoolean acknowledged = new AtomicBoolean();
-    fixture.checked.admin.addField(
-        primary.getProcess(), fixture.index.uuid(), () -> acknowledged.set(true));
-    simulation.runUntil(acknowledged::get, TIMEOUT_NANOS);
   }
 
   private void awaitAcknowledgedMark(SimulatedNode node) {
@@ -439,11 +435,5 @@ class LeaseRuleScenarioTest {
   private static void wipeNode(SimulatedNode node) {
     node.getMachine().killProcess();
     node.getMachine().replaceDisk(new SimulatedDisk());
-  }
-
-  private void assertReplicaGetsNoLease() {
-    assertThat(simulation.tryRunUntil(() -> fixture.hasLease(replica), TIMEOUT_NANOS))
-        .as("the replica gets a lease")
-        .isFalse();
   }
 }

@@ -2,6 +2,7 @@ package wulan.coordinator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +48,7 @@ final class HeartbeatClient {
   private final MembershipFile membership;
   private final StateApplier applier;
   private final MasterCaller caller;
+  private final LongSupplier openedVersion;
 
   private volatile @Nullable Contact contact;
   private @Nullable DelayMonitor monitor;
@@ -65,7 +67,8 @@ final class HeartbeatClient {
       MasterAddresses masters,
       MembershipFile membership,
       StateApplier applier,
-      MasterCaller caller) {
+      MasterCaller caller,
+      LongSupplier openedVersion) {
     this.runtime = runtime;
     this.lane = runtime.getLane(Lane.Kind.CONTROL);
     this.localNode = localNode;
@@ -74,6 +77,7 @@ final class HeartbeatClient {
     this.membership = membership;
     this.applier = applier;
     this.caller = caller;
+    this.openedVersion = openedVersion;
 
     lane.network().registerHandler(Heartbeat.Reply.class, this::handleReply);
     lane.network()
@@ -221,7 +225,8 @@ final class HeartbeatClient {
                   masterTick,
                   applier.getVisibleVersion(),
                   applier.getMemberPosition(),
-                  monitor.createReport()));
+                  monitor.createReport(),
+                  openedVersion.getAsLong()));
     }
   }
 

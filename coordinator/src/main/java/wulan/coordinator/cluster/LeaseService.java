@@ -38,6 +38,9 @@ final class LeaseService {
   private @Nullable Cancellable fallbackTimer;
   private boolean fetchScheduled;
 
+  /** The latest version that this process has had without the voters, or 0 (rule 12). */
+  private long voterLossVersion;
+
   LeaseService(
       NodeRuntime runtime,
       StateApplier applier,
@@ -64,6 +67,11 @@ final class LeaseService {
     requestListener = listener;
   }
 
+  /** Returns the value that this process's lease replies have from now on, until it opens again. */
+  long getOpenedVersion() {
+    return applier.getGrantor().computeOpenedVersion(voterLossVersion);
+  }
+
   /** Call it every {@link LeaseTimeouts#RENEWAL_INTERVAL_NANOS}. */
   void handleTick() {
     NodeAddress source =
@@ -75,6 +83,10 @@ final class LeaseService {
       holder.askWitnessesInNextRound();
     }
     startRound();
+    // A process that is offline in its state has no rounds, but can still be a witness.
+    if (round == null ? !hasMaster.getAsBoolean() : holder.hasLostVoters()) {
+      voterLossVersion = applier.getState().version();
+    }
     if (round == null && !view.isSurrendered() && !hasMaster.getAsBoolean()) {
       exchangePositions();
     }
@@ -138,7 +150,7 @@ final class LeaseService {
   private void handleRequest(NodeIdentity sender, LeaseRequest request) {
     // After a clean shutdown, the master counts this process as one that grants no lease.
     LeaseReply reply =
-        view.isSurrendered() ? null : applier.getGrantor().handleRequest(sender, request);
+        view.isSurrendered() ? null : applier.getGrantor().handleRequest(sender, request, voterLossVersion);
     if (reply != null) {
       requestListener.accept(sender);
       recordPosition(sender, request.position());

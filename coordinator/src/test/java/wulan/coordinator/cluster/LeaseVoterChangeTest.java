@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import wulan.consensus.MoveConsent;
 import wulan.consensus.UnsafeRecovery;
 import wulan.coordinator.cluster.ControlPlaneCluster.Node;
+import wulan.lease.LeaseReply;
 import wulan.lease.LeaseTimeouts;
 import wulan.master.protocol.Publication;
 import wulan.master.service.RollbackConsent;
@@ -47,14 +48,52 @@ class LeaseVoterChangeTest {
     cluster.runUntil(
         () -> listVoters(client).size() == 5 && addedMasters.stream().allMatch(client::seesOnline));
 
-    List<ClusterState> results =
-        client.addIndexAsync("listings", MasterClient.Completion.ACKNOWLEDGED);
-    cluster.runSeconds(5);
+    assertWaitsForNode(cluster, client, outdated, filter);
+  }
 
-    assertThat(outdated.hasLease()).isTrue();
-    assertThat(results).isEmpty();
-    filter.cancelTask();
-    cluster.runUntil(() -> !results.isEmpty());
+  /** Rule 14. A removed voter confirms the rounds of two witnesses that lack its removal. */
+  @Test
+  void closedWitnessAwaitsEveryRemovedVoter() {
+    ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(6, 5, 3);
+    cluster.runSeconds(2);
+    Node outdated = cluster.dataNodes.getLast();
+    List<NodeAddress> outdatedAddresses =
+        listAddresses(List.of(cluster.masters.getLast(), cluster.dataNodes.get(1), outdated));
+    Cancellable filter =
+        cluster.network.addFilter(
+            (source, destination, message) ->
+                !(outdatedAddresses.contains(destination)
+                    && !outdatedAddresses.contains(source)
+                    && (carriesState(message) || message instanceof LeaseReply)));
+    List<Node> remaining = cluster.masters.subList(0, 3);
+    remaining.forEach(node -> node.listedMasters = listAddresses(remaining));
+    for (Node master : remaining) {
+      master.restartNode();
+      cluster.runSeconds(5);
+    }
+    Node client = cluster.dataNodes.getFirst();
+    cluster.runUntil(() -> listVoters(client).size() == 3);
+
+    assertWaitsForNode(cluster, client, outdated, filter);
+  }
+
+  /** Rule 14. The witnesses have opened in the outage, and the forced master is the only voter. */
+  @Test
+  void forcedMasterAwaitsOpenWitnesses() throws IOException {
+    ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(7, 3, 3);
+    cluster.runSeconds(2);
+    Node forced = cluster.awaitLeader();
+    cluster.masters.forEach(node -> node.machine.killProcess());
+    cluster.runSeconds(1);
+    Node outdated = cluster.dataNodes.getLast();
+    cluster.isolateNode(cluster.dataNodes.get(1), outdated);
+    startForcedMaster(forced);
+    Node client = cluster.dataNodes.getFirst();
+    cluster.runUntil(() -> listVoters(client).size() == 1);
+
+    assertWaitsForNode(cluster, client, outdated, cluster.network::healPartitions);
+    cluster.runSeconds(3);
+    assertThat(client.getState().grantors().groups()).noneMatch(GrantorGroup::hasClosedQuorum);
   }
 
   @Test
@@ -123,11 +162,7 @@ class LeaseVoterChangeTest {
     ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(4, 3, 3);
     Node forced = cluster.awaitLeader();
     cluster.nodes.forEach(node -> node.machine.killProcess());
-    Disk disk = forced.machine.getDisk().getRoot();
-    new RollbackConsent(1).writeConsent(disk);
-    UnsafeRecovery.forceSoleVoter(disk, forced.getId());
-    forced.listedMasters = List.of(forced.getAddress());
-    forced.startNode();
+    startForcedMaster(forced);
     cluster.dataNodes.forEach(Node::startNode);
     cluster.awaitConvergence();
     cluster.runSeconds(3);
@@ -156,6 +191,27 @@ class LeaseVoterChangeTest {
     filter.cancelTask();
 
     cluster.dataNodes.getFirst().addIndex("listings");
+  }
+
+  /** Expects no change to be acknowledged while {@code fault} keeps {@code outdated} behind. */
+  private static void assertWaitsForNode(
+      ControlPlaneCluster cluster, Node client, Node outdated, Cancellable fault) {
+    List<ClusterState> results =
+        client.addIndexAsync("listings", MasterClient.Completion.ACKNOWLEDGED);
+    cluster.runSeconds(5);
+
+    assertThat(outdated.hasLease()).isTrue();
+    assertThat(results).isEmpty();
+    fault.cancelTask();
+    cluster.runUntil(() -> !results.isEmpty());
+  }
+
+  private static void startForcedMaster(Node forced) throws IOException {
+    Disk disk = forced.machine.getDisk().getRoot();
+    new RollbackConsent(1).writeConsent(disk);
+    UnsafeRecovery.forceSoleVoter(disk, forced.getId());
+    forced.listedMasters = List.of(forced.getAddress());
+    forced.startNode();
   }
 
   /** Only the timer can acknowledge the change, because a data node never applies it. */

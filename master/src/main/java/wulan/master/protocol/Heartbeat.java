@@ -1,6 +1,7 @@
 package wulan.master.protocol;
 
 import wulan.runtime.Nanos;
+import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 import wulan.runtime.network.Message;
 import wulan.state.StateLineage;
@@ -12,6 +13,8 @@ import wulan.state.node.NodeReport;
  * @param clusterUuid the UUID stored on the sender's disk, or 0
  * @param masterTick the {@code tick} of the latest reply, which proves a round trip; 0 if none
  * @param position the latest state that a member of the cluster on this disk has applied
+ * @param openedVersion the sender is open for each group of lease witnesses up to this version, and
+ *     was closed for any later one when it had {@code appliedVersion}
  */
 @TypeId(505)
 public record Heartbeat(
@@ -20,7 +23,8 @@ public record Heartbeat(
     long masterTick,
     long appliedVersion,
     StateLineage.Position position,
-    NodeReport report)
+    NodeReport report,
+    @Since(value = 5, defaultValue = "9223372036854775807", droppable = true) long openedVersion)
     implements Message {
   public static final long INTERVAL_NANOS = Nanos.ofMillis(400);
 

@@ -11,11 +11,13 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import wulan.lease.RevocationBarrier;
+import wulan.master.protocol.Heartbeat;
 import wulan.master.protocol.MasterCalls;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
+import wulan.runtime.NodeIdentity;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
 import wulan.runtime.task.Scheduler;
@@ -79,6 +81,16 @@ final class AcknowledgementTracker {
     barrier.applyState(
         state, replacedNodes, nodeProgress.getAcknowledgedVersion(), scheduler.getNanos());
     completeSatisfiedWaiters();
+  }
+
+  boolean hasOpenWitness() {
+    return barrier.hasOpenWitness();
+  }
+
+  /** Handles {@code heartbeat}, which the publisher has recorded. */
+  void handleHeartbeat(NodeIdentity sender, Heartbeat heartbeat) {
+    barrier.recordHeartbeat(sender, heartbeat.appliedVersion(), heartbeat.openedVersion());
+    handleProgress(sender.id());
   }
 
   /** Handles a report of {@code nodeId}, which the publisher has recorded. */

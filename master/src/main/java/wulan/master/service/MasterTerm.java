@@ -240,7 +240,7 @@ final class MasterTerm implements MasterContext {
       dependencies.nodeProgress().recordWalPosition(registered, heartbeat.report().walPosition());
     }
     publisher.handleHeartbeat(sender, heartbeat.appliedVersion());
-    acknowledgements.handleProgress(sender.id());
+    acknowledgements.handleHeartbeat(sender, heartbeat);
   }
 
   void handleApplied(NodeIdentity sender, long version) {
@@ -476,7 +476,8 @@ final class MasterTerm implements MasterContext {
             (sender, submit) -> executeOnce(builder, sender, submit),
             () -> batchBytes < MAX_BATCH_BYTES);
     components.reconcileAll(builder);
-    grantorAssigner.assignGrantors(builder, acknowledgedVersion);
+    grantorAssigner.assignGrantors(
+        builder, acknowledgedVersion, acknowledgements.hasOpenWitness(), scheduler.getNanos());
     RaftNode raft = dependencies.raft();
     boolean proposes = !builder.getChanges().isEmpty() || proposalNeeded;
     byte[] data = proposes ? encodeVerifiedEntry(builder) : null;

@@ -58,6 +58,9 @@ public enum Feature {
 
   /** The elected master can ask a silent node when it last renewed its lease. */
   RENEWAL_QUERIES(5),
+
+  /** Closed lease witnesses can acknowledge a version although they are under half of a group. */
+  CLOSED_WITNESSES(5),
   ;
 
   private final int firstVersion;

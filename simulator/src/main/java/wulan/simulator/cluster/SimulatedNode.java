@@ -33,7 +33,7 @@ public final class SimulatedNode {
   private final SimulatedCluster cluster;
   private final SimulatedMachine machine;
   private final String name;
-  private final String zone;
+  private String zone;
   private final boolean masterEligible;
   private final boolean dataNode;
   private final List<NodeIdentity> identities = new ArrayList<>();
@@ -69,6 +69,11 @@ public final class SimulatedNode {
 
   public String getZone() {
     return zone;
+  }
+
+  /** Sets the zone of the processes that start from now on. */
+  public void setZone(String newZone) {
+    zone = newZone;
   }
 
   public boolean isMasterEligible() {

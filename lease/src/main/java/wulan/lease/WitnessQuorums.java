@@ -1,0 +1,69 @@
+package wulan.lease;
+
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import wulan.runtime.codec.Feature;
+import wulan.state.ClusterState;
+import wulan.state.lease.Grantor;
+import wulan.state.lease.GrantorGroup;
+import wulan.state.node.NodeInfo;
+
+/**
+ * Decides which closed witnesses of a new group can acknowledge a version (rules 16 and 17). Holders
+ * and the barrier both read the result from the group, so safety does not depend on it.
+ */
+record WitnessQuorums(ClusterState state, List<Grantor> voters, int formatVersion) {
+  /** With fewer voters, or with a voter among the witnesses, two failures could end all leases. */
+  private static final int MIN_VOTER_COUNT = 3;
+
+  /** {@code witnesses} must be registered in {@link #state}, and not be empty. */
+  GrantorGroup createGroup(List<Grantor> witnesses, long version) {
+    if (!allowsClosedQuorums(witnesses)) {
+      return new GrantorGroup(GrantorGroup.Kind.WITNESSES, witnesses, version, 0);
+    }
+    List<NodeInfo> nodes = listNodes(witnesses);
+    // No master is elected after the loss of a domain with most voters. If that is a smaller domain,
+    // the largest must be able to serve without it.
+    List<NodeInfo> minority =
+        listNodesBesideMostVoters(nodes).isEmpty() ? WitnessSelector.listMinority(nodes) : List.of();
+    int largeQuorum = 2 * witnesses.size() / 3 + 1;
+    return new GrantorGroup(
+        GrantorGroup.Kind.WITNESSES,
+        witnesses,
+        version,
+        0,
+        largeQuorum > witnesses.size() / 2 + 1 ? largeQuorum : 0,
+        minority.stream().map(NodeInfo::getId).toList());
+  }
+
+  /** Returns whether only balancing lets writes survive the largest domain of {@code nodes}. */
+  boolean needsBalancing(List<NodeInfo> nodes) {
+    return !allowsClosedQuorums(
+            nodes.stream().map(node -> Grantor.createGrantor(node.identity())).toList())
+        || listNodesBesideMostVoters(nodes).stream()
+            .anyMatch(WitnessSelector.listMinority(nodes)::contains);
+  }
+
+  private boolean allowsClosedQuorums(List<Grantor> witnesses) {
+    return Feature.CLOSED_WITNESSES.isEnabled(formatVersion)
+        && voters.size() >= MIN_VOTER_COUNT
+        && voters.stream().noneMatch(witnesses::contains);
+  }
+
+  /** Returns those {@code nodes} that share their domain with more than half of the voters. */
+  private List<NodeInfo> listNodesBesideMostVoters(List<NodeInfo> nodes) {
+    Function<NodeInfo, String> getDomain = WitnessSelector.selectDomainFunction(nodes);
+    List<String> voterDomains = listNodes(voters).stream().map(getDomain).toList();
+    return nodes.stream()
+        .filter(
+            node ->
+                2 * voterDomains.stream().filter(getDomain.apply(node)::equals).count()
+                    > voters.size())
+        .toList();
+  }
+
+  private List<NodeInfo> listNodes(List<Grantor> grantors) {
+    return grantors.stream().flatMap(member -> Stream.ofNullable(member.findNode(state))).toList();
+  }
+}
