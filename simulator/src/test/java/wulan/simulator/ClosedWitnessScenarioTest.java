@@ -28,6 +28,9 @@ class ClosedWitnessScenarioTest {
   private static final long SEED = Long.getLong("wulan.seed", 1);
   private static final long TIMEOUT_NANOS = Nanos.ofSeconds(10);
 
+  /** The master marks nodes offline only after 10 s if most of them are silent. */
+  private static final long MARK_TIMEOUT_NANOS = Nanos.ofSeconds(15);
+
   private LeaseFixture fixture;
   private Simulation simulation;
   private SimulatedNode primary;
@@ -65,7 +68,7 @@ class ClosedWitnessScenarioTest {
   @Test
   void holderForgetsTheOpenWitnessesOfAReplacedGroup() {
     startCluster(3);
-    openWitnesses();
+    fixture.openWitnesses();
     simulation.runFor(TIMEOUT_NANOS);
     fixture.isolateNodes(island);
 
@@ -85,7 +88,7 @@ class ClosedWitnessScenarioTest {
   @Test
   void openWitnessAcknowledgesNothing() {
     startCluster(3);
-    openWitnesses();
+    fixture.openWitnesses();
     fixture.isolateNodes(island);
 
     fixture.assertWaitsForReplica(fixture.startWrite(primary));
@@ -100,7 +103,7 @@ class ClosedWitnessScenarioTest {
             !(message instanceof Heartbeat heartbeat
                 && source.equals(primary.getAddress())
                 && fixture.getWitnessGroup().isOpenedBy(heartbeat.openedVersion())));
-    openWitnesses();
+    fixture.openWitnesses();
     fixture.isolateNodes(island);
 
     assertNothingIsAcknowledged();
@@ -110,7 +113,7 @@ class ClosedWitnessScenarioTest {
   @Test
   void stoppedWitnessIsNotClosed() {
     startCluster(3);
-    openWitnesses();
+    fixture.openWitnesses();
     fixture.isolateNodes(island);
     fixture.recordCleanShutdown(primary);
     fixture.repairs.add(primary.getMachine()::killProcess);
@@ -123,7 +126,7 @@ class ClosedWitnessScenarioTest {
   @Test
   void restartedWitnessIsOpen() {
     startCluster(3);
-    openWitnesses();
+    fixture.openWitnesses();
     fixture.isolateNodes(island);
     primary.getMachine().killProcess();
     primary.startNode();
@@ -137,7 +140,7 @@ class ClosedWitnessScenarioTest {
   void replacedGroupNeedsItsOwnClosedWitnesses() {
     fixture = new LeaseFixture(SEED, 5);
     startNodes(3);
-    openWitnesses();
+    fixture.openWitnesses();
     fixture.isolateNodes(island);
     fixture.cluster.listDataNodes().subList(3, 5).forEach(fixture::startNode);
 
@@ -200,7 +203,7 @@ class ClosedWitnessScenarioTest {
   @Test
   void openMinorityAcknowledgesNothing() {
     startZonedCluster("aaaaab");
-    openWitnesses();
+    fixture.openWitnesses();
     fixture.isolateNodes(island);
 
     assertNothingIsAcknowledged();
@@ -294,13 +297,6 @@ class ClosedWitnessScenarioTest {
     simulation.runFor(Nanos.ofSeconds(3));
   }
 
-  /** Returns while every data node knows all witnesses to be open, and no master does. */
-  private void openWitnesses() {
-    fixture.cluster.listMasters().forEach(master -> master.getMachine().setPaused(true));
-    simulation.runFor(Nanos.ofMillis(500));
-    fixture.cluster.listMasters().forEach(master -> master.getMachine().setPaused(false));
-  }
-
   private void finalizeUpgrade() {
     fixture.checked.admin.submitRequest(primary.getProcess(), new FinalizeUpgradeRequest(), _ -> {});
     simulation.runUntil(
@@ -313,14 +309,14 @@ class ClosedWitnessScenarioTest {
   }
 
   private void assertLargerZoneStaysFenced() {
-    simulation.runFor(TIMEOUT_NANOS);
+    simulation.runFor(MARK_TIMEOUT_NANOS);
     assertThat(fixture.getAcknowledgedVersion()).isEqualTo(fixture.getState().version());
     assertThat(island).noneMatch(fixture::hasLease);
   }
 
   /** Expects the island to keep its leases, although the masters have marked it offline. */
   private void assertNothingIsAcknowledged() {
-    simulation.runFor(TIMEOUT_NANOS);
+    simulation.runFor(MARK_TIMEOUT_NANOS);
     assertThat(island).filteredOn(SimulatedNode::isDataNode).allMatch(fixture::hasLease);
     assertThat(fixture.getNodeInfo(island.getLast()).statusVersion())
         .isGreaterThan(fixture.getAcknowledgedVersion());

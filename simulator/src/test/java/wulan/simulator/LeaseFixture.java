@@ -281,6 +281,13 @@ final class LeaseFixture {
                 && nodes.contains(cluster.getNode(destination))));
   }
 
+  /** Returns while every data node knows all witnesses to be open, and no master does. */
+  void openWitnesses() {
+    cluster.listMasters().forEach(master -> master.getMachine().setPaused(true));
+    simulation.runFor(Nanos.ofMillis(500));
+    cluster.listMasters().forEach(master -> master.getMachine().setPaused(false));
+  }
+
   /** Gives each node, masters first, the zone that one letter of {@code zones} names. */
   void setZones(String zones) {
     for (int index = 0; index < zones.length(); index++) {

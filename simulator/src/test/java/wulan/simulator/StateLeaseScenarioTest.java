@@ -99,6 +99,7 @@ class StateLeaseScenarioTest {
   @Test
   void refreshWaitsWhileTheRemovedCopyRenewsItsLeaseFromNodesThatLackTheRemoval() {
     setRefreshInterval();
+    fixture.openWitnesses();
     fixture.isolateNodes(List.of(replica, otherNodes.get(0), otherNodes.get(1)));
     assertThat(fixture.writeDocument(primary)).isOne();
     AtomicBoolean refreshed = fixture.startRefresh();
@@ -135,6 +136,7 @@ class StateLeaseScenarioTest {
   /** A timer on the primary would acknowledge the write while the replica still answers. */
   @Test
   void writeWaitsWhileTheRemovedCopyRenewsItsLeaseFromNodesThatLackTheRemoval() {
+    fixture.openWitnesses();
     fixture.isolateNodes(List.of(replica, otherNodes.get(0), otherNodes.get(1)));
     WriteCall write = fixture.startWrite(primary);
 
@@ -149,6 +151,7 @@ class StateLeaseScenarioTest {
   @Test
   void writeWithMostDataNodesOfflineNamesTheRemovedCopyUntilItsNodeIsForgotten() {
     NodeId replicaId = replica.getProcess().getIdentity().id();
+    fixture.openWitnesses();
     List.of(replica, otherNodes.get(0), otherNodes.get(1)).forEach(fixture::stopNode);
     fixture.startWrite(primary);
     checked.waitUntilAnswered();
