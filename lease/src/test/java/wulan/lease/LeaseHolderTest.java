@@ -107,6 +107,7 @@ class LeaseHolderTest {
         witnesses.getLast().identity(),
         new LeaseReply(identity.bootId(), sentNanos, 0, position, 100),
         state);
+    startRound();
 
     answerRound(startRound(), witnesses.subList(0, 2), 0);
 

@@ -75,11 +75,16 @@ class ClosedWitnessScenarioTest {
     assertReplicaStaysFenced();
   }
 
-  /** Rule 14. */
+  /** Rule 14. One follower commits the removal as a voter, but does not apply it as a node. */
   @Test
   void everyVoterIsAwaited() {
     startCluster(3);
-    fixture.isolateNodes(List.of(replica, island.getLast(), fixture.listFollowers().getFirst()));
+    List<SimulatedNode> laggingNodes =
+        List.of(replica, island.getLast(), fixture.listFollowers().getFirst());
+    fixture.blockPublications(laggingNodes);
+    fixture.separateNodes(
+        List.of(replica), List.of(primary, fixture.getLeader(), fixture.listFollowers().getLast()));
+    fixture.repairs.add(fixture.network.blockRelays()::cancelTask);
 
     fixture.assertWaitsForReplica(fixture.startWrite(primary));
   }
@@ -148,9 +153,9 @@ class ClosedWitnessScenarioTest {
     assertThat(fixture.getState().nodes()).hasSize(8);
   }
 
-  /** Rules 6 and 14. The primary's heartbeat follows the change at each phase of the rounds. */
+  /** Rules 6 and 14. The changes occur at each phase of the primary's heartbeats. */
   @Test
-  void timerCoversASlowClockOfTheHolder() {
+  void closedQuorumAwaitsTheLeaseOfASlowClock() {
     fixture = new LeaseFixture(SEED, 3);
     fixture
         .cluster
@@ -193,7 +198,7 @@ class ClosedWitnessScenarioTest {
   /** Rule 17. The larger zone has five of the six witnesses, and one voter. */
   @Test
   void largerZoneGrantsNoLeaseWhileTheMinorityIsClosed() {
-    startZonedCluster("aaaaab");
+    startZonedCluster("abc", "aaaaab");
     fixture.isolateNodes(island);
 
     assertLargerZoneStaysFenced();
@@ -202,7 +207,7 @@ class ClosedWitnessScenarioTest {
   /** Rule 17. */
   @Test
   void openMinorityAcknowledgesNothing() {
-    startZonedCluster("aaaaab");
+    startZonedCluster("abc", "aaaaab");
     fixture.openWitnesses();
     fixture.isolateNodes(island);
 
@@ -212,7 +217,7 @@ class ClosedWitnessScenarioTest {
   /** Rule 17. */
   @Test
   void wholeMinorityIsAwaited() {
-    startZonedCluster("aaaaaaabb");
+    startZonedCluster("cde", "aaaaaaabb");
     List<SimulatedNode> side = new ArrayList<>(island);
     side.add(fixture.cluster.listDataNodes().getLast());
     fixture.isolateNodes(side);
@@ -280,10 +285,10 @@ class ClosedWitnessScenarioTest {
     startNodes(3);
   }
 
-  /** Starts one master in each of three zones. The island is zone a, with its master. */
-  private void startZonedCluster(String dataZones) {
+  /** Each letter is the zone of one node. The island is zone a. */
+  private void startZonedCluster(String masterZones, String dataZones) {
     fixture = new LeaseFixture(SEED, dataZones.length());
-    fixture.setZones("abc" + dataZones);
+    fixture.setZones(masterZones + dataZones);
     startNodes(dataZones.length());
     island = fixture.listZone("a");
   }

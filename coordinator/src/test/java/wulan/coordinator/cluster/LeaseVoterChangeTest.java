@@ -90,7 +90,10 @@ class LeaseVoterChangeTest {
     startForcedMaster(forced);
     Node client = cluster.dataNodes.getFirst();
     cluster.runUntil(() -> listVoters(client).size() == 1);
+    cluster.runSeconds(2);
 
+    assertThat(forced.master.getAcknowledgedVersion())
+        .isLessThanOrEqualTo(outdated.getState().version());
     assertWaitsForNode(cluster, client, outdated, cluster.network::healPartitions);
     cluster.runSeconds(3);
     assertThat(client.getState().grantors().groups()).noneMatch(GrantorGroup::hasClosedQuorum);
