@@ -102,18 +102,20 @@ public final class RevocationBarrier {
     }
   }
 
-  /** Returns whether a replacement of the current witness group would close a member (rule 15). */
-  public boolean hasOpenWitness() {
+  /**
+   * Returns the share of the current witnesses that a replacement of their group would close (rule
+   * 15). It is 1 if one of them belongs to the minority, which must be closed as a whole.
+   */
+  public double computeOpenShare() {
     GrantorGroup group = state.grantors().findCurrentGroup(GrantorGroup.Kind.WITNESSES);
-    return group != null
-        && group.hasClosedQuorum()
-        && group.members().stream()
-            .map(this::findReport)
-            .anyMatch(
-                report ->
-                    report != null
-                        && report.appliedVersion() >= group.createdVersion()
-                        && group.isOpenedBy(report.openedVersion()));
+    if (group == null || !group.hasClosedQuorum()) {
+      return 0;
+    }
+    List<Grantor> openMembers =
+        group.members().stream().filter(member -> isReportedOpen(member, group)).toList();
+    return group.listMinority().stream().anyMatch(openMembers::contains)
+        ? 1
+        : (double) openMembers.size() / group.members().size();
   }
 
   /** Handles a higher reported version of {@code nodeId}. */
@@ -232,6 +234,13 @@ public final class RevocationBarrier {
   private long computeClosedVersion(Grantor witness, GrantorGroup group) {
     GrantorReport report = findReport(witness);
     return report == null || group.isOpenedBy(report.openedVersion()) ? 0 : report.appliedVersion();
+  }
+
+  private boolean isReportedOpen(Grantor witness, GrantorGroup group) {
+    GrantorReport report = findReport(witness);
+    return report != null
+        && report.appliedVersion() >= group.createdVersion()
+        && group.isOpenedBy(report.openedVersion());
   }
 
   /** Returns the latest report of the registered process of {@code grantor}, or null. */

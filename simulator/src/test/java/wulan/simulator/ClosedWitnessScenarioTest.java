@@ -82,9 +82,7 @@ class ClosedWitnessScenarioTest {
     List<SimulatedNode> laggingNodes =
         List.of(replica, island.getLast(), fixture.listFollowers().getFirst());
     fixture.blockPublications(laggingNodes);
-    fixture.separateNodes(
-        List.of(replica), List.of(primary, fixture.getLeader(), fixture.listFollowers().getLast()));
-    fixture.repairs.add(fixture.network.blockRelays()::cancelTask);
+    fixture.separateCopies();
 
     fixture.assertWaitsForReplica(fixture.startWrite(primary));
   }

@@ -2,6 +2,7 @@ package wulan.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,16 +70,16 @@ class WitnessLossScenarioTest {
     assertWriteSucceeds();
   }
 
-  /** Rule 15. */
-  @Test
-  void witnessThatStaysOpenCausesFewStateVersions() {
-    startCluster(3);
+  /** Rule 15. Each replacement takes two versions. */
+  @ParameterizedTest
+  @CsvSource({"3,9", "7,1"})
+  void witnessThatStaysOpenCausesFewStateVersions(int dataNodeCount, int maxReplacementCount) {
+    startCluster(dataNodeCount);
     long version = fixture.getState().version();
-    fixture.blockVoterReplies(fixture.otherNodes);
-    fixture.simulation.runFor(Nanos.ofSeconds(55));
+    fixture.blockVoterReplies(List.of(fixture.replica));
+    fixture.simulation.runFor(Nanos.ofSeconds(65));
 
-    // Each of the 3 + 5 replacements takes two versions.
-    assertThat(fixture.getState().version() - version).isLessThanOrEqualTo(16);
+    assertThat(fixture.getState().version() - version).isBetween(2L, 2L * maxReplacementCount);
   }
 
   /** Rule 12. */

@@ -83,8 +83,8 @@ final class AcknowledgementTracker {
     completeSatisfiedWaiters();
   }
 
-  boolean hasOpenWitness() {
-    return barrier.hasOpenWitness();
+  double computeOpenWitnessShare() {
+    return barrier.computeOpenShare();
   }
 
   /** Handles {@code heartbeat}, which the publisher has recorded. */

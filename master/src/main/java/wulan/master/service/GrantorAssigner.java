@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.consensus.Member;
+import wulan.lease.ClosingPacer;
 import wulan.lease.GrantorPlanner;
-import wulan.runtime.Nanos;
 import wulan.state.ClusterState;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
@@ -22,19 +22,13 @@ import wulan.state.lease.GrantorTable;
 final class GrantorAssigner {
   private static final Logger LOGGER = LoggerFactory.getLogger(GrantorAssigner.class);
 
-  /** Every node must apply a replacement of the witnesses, so closings have this mean interval. */
-  private static final long CLOSING_INTERVAL_NANOS = Nanos.ofSeconds(10);
-
-  /** This many closings need no interval, because cold nodes lose the voters repeatedly. */
-  private static final int CLOSING_BURST_COUNT = 3;
-
   private final Supplier<List<Member>> voterSupplier;
+  private final ClosingPacer closingPacer = new ClosingPacer();
 
   /** The inputs of the latest plan that no further acknowledgement can change. */
   private @Nullable ClusterState settledState;
 
   private List<Member> settledVoters = List.of();
-  private long nextClosingNanos = Long.MIN_VALUE;
 
   GrantorAssigner(Supplier<List<Member>> voterSupplier) {
     this.voterSupplier = voterSupplier;
@@ -42,10 +36,10 @@ final class GrantorAssigner {
 
   /** Adds any change of the groups as the last step of the batch in {@code builder}. */
   @SuppressWarnings("ReferenceEquality") // Versions share their unchanged parts.
-  void assignGrantors(StateBuilder builder, long acknowledgedVersion, boolean hasOpenWitness, long nowNanos) {
+  void assignGrantors(StateBuilder builder, long acknowledgedVersion, double openWitnessShare, long nowNanos) {
     ClusterState state = builder.getBaseState();
     List<Member> voters = voterSupplier.get();
-    boolean closesWitnesses = hasOpenWitness && nowNanos >= nextClosingNanos;
+    boolean closesWitnesses = closingPacer.isClosingDue(openWitnessShare, nowNanos);
     if (settledState != null
         && !closesWitnesses
         && state.formatVersion() == settledState.formatVersion()
@@ -66,8 +60,7 @@ final class GrantorAssigner {
       return;
     }
     if (closesWitnesses) {
-      long burstStartNanos = nowNanos - (CLOSING_BURST_COUNT - 1) * CLOSING_INTERVAL_NANOS;
-      nextClosingNanos = Math.max(nextClosingNanos, burstStartNanos) + CLOSING_INTERVAL_NANOS;
+      closingPacer.recordClosing(nowNanos);
     }
     builder.applyChange(new StateChange.PutGrantors(table));
     List<Grantor> witnesses = table.listCurrentMembers(GrantorGroup.Kind.WITNESSES);

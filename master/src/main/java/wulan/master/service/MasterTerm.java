@@ -477,7 +477,7 @@ final class MasterTerm implements MasterContext {
             () -> batchBytes < MAX_BATCH_BYTES);
     components.reconcileAll(builder);
     grantorAssigner.assignGrantors(
-        builder, acknowledgedVersion, acknowledgements.hasOpenWitness(), scheduler.getNanos());
+        builder, acknowledgedVersion, acknowledgements.computeOpenWitnessShare(), scheduler.getNanos());
     RaftNode raft = dependencies.raft();
     boolean proposes = !builder.getChanges().isEmpty() || proposalNeeded;
     byte[] data = proposes ? encodeVerifiedEntry(builder) : null;
