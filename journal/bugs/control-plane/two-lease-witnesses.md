@@ -8,4 +8,4 @@
 
 **Cost.** No selection serves both cases: half of the witnesses survive the loss of the larger zone only if it has no more of them than the smaller zone has nodes. So TC2 is open again for zones such as 5 and 1, and zones of 3 and 1 keep two witnesses.
 
-**Test.** `WitnessSelectorTest.spreadsOverZones`. `halfOfTheWitnessesSurviveTheLossOfAMuchLargerZone` is expected to fail.
+**Test.** `WitnessSelectorTest.spreadsOverZones`. With dedicated masters, both cases were later [fixed by a quorum rule](much-larger-zone-stalled-writes.md).
