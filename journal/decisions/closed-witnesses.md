@@ -26,7 +26,8 @@ The last option gives up only the case that needs four simultaneous failures. Wi
 - **A process is open until it has applied its join.** The master can get such a heartbeat after it has registered the process.
 - **All voters means those of replaced groups too.** A removed voter still confirms the rounds of a node that lacks its removal.
 - **A reply of another generation opens nothing.** `force-master` reuses version numbers. The first version of the code kept each witness's highest opened version instead of a flag, which would have opened later groups.
-- **Groups of 1, 2 or 4 witnesses have no large quorum,** because it equals their majority.
+- **Groups of 1, 2 or 4 witnesses have no large quorum,** because it equals their majority. Nor has a group if all masters and a third of it share a zone or host, because the lost case would then take one failure.
+- **A join closes its witness in the same version.** Otherwise a rolling restart would use up the closings below.
 - **Closings are paced by the share of open witnesses.** With one closing every 10 s for any open witness, a simulated node with 10% packet loss caused two state versions every 10 s for as long as it ran, and every node must apply those before its next lease. Under 15%, the master now waits for a minute. The first three closings need no interval, so that a cluster that has just started is not exposed for 10 s.
 
 ## Unequal zones

@@ -39,7 +39,10 @@ public final class GrantorPlanner {
    * @param closesWitnesses whether to replace the witness group even if its members stay (rule 15)
    */
   public static GrantorTable planTable(
-      StateBuilder builder, List<Grantor> voters, long acknowledgedVersion, boolean closesWitnesses) {
+      StateBuilder builder,
+      List<Grantor> voters,
+      long acknowledgedVersion,
+      boolean closesWitnesses) {
     GrantorPlanner planner = new GrantorPlanner(builder);
     planner.groups.removeIf(
         group -> !group.isCurrent() && group.replacedVersion() <= acknowledgedVersion);
@@ -101,7 +104,21 @@ public final class GrantorPlanner {
             node -> node.statusVersion() <= acknowledgedVersion,
             quorums::needsBalancing);
     replaceGroup(
-        kind, witnesses.isEmpty() ? null : quorums.createGroup(witnesses, version), isForced);
+        kind,
+        witnesses.isEmpty() ? null : quorums.createGroup(witnesses, version),
+        isForced || hasRejoinedWitness());
+  }
+
+  /** A new process is open for each group from before its join, so the join closes it (rule 15). */
+  private boolean hasRejoinedWitness() {
+    GrantorGroup group = new GrantorTable(groups, 0).findCurrentGroup(GrantorGroup.Kind.WITNESSES);
+    return group != null
+        && group.hasClosedQuorum()
+        && group.members().stream()
+            .map(member -> member.findNode(state))
+            .anyMatch(
+                node ->
+                    node != null && node.online() && node.statusVersion() > group.createdVersion());
   }
 
   /** Makes {@code next} the current group, unless an equivalent one is and may stay. */

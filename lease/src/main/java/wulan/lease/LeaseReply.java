@@ -16,6 +16,9 @@ import wulan.state.StateLineage;
 @TypeId(4702)
 @Since(4)
 public record LeaseReply(
-    long receiverBootId, long sentNanos, long requiredVersion, StateLineage.Position position,
+    long receiverBootId,
+    long sentNanos,
+    long requiredVersion,
+    StateLineage.Position position,
     @Since(value = 5, droppable = true) long openedVersion)
     implements Message {}

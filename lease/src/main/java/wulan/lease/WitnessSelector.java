@@ -36,7 +36,10 @@ final class WitnessSelector {
    * @param needsBalancing whether the given nodes must be balanced even if only two then remain
    */
   static List<Grantor> selectWitnesses(
-      ClusterState state, List<Grantor> current, Predicate<NodeInfo> isReplaceable, Predicate<List<NodeInfo>> needsBalancing) {
+      ClusterState state,
+      List<Grantor> current,
+      Predicate<NodeInfo> isReplaceable,
+      Predicate<List<NodeInfo>> needsBalancing) {
     Set<Grantor> members = Set.copyOf(current);
     Predicate<NodeInfo> isMember = node -> members.contains(Grantor.createGrantor(node.identity()));
     List<NodeInfo> candidates =
@@ -100,13 +103,19 @@ final class WitnessSelector {
     int surplusCount = selected.size() - 2 * minority.size();
     if (!minority.isEmpty() && (dropsAnySurplus || 3 * surplusCount <= selected.size())) {
       selected.removeAll(
-          selected.stream().filter(node -> !minority.contains(node)).skip(minority.size()).toList());
+          selected.stream()
+              .filter(node -> !minority.contains(node))
+              .skip(minority.size())
+              .toList());
     }
   }
 
   /** Returns the {@code nodes} outside a domain that has more than half of them, if one has. */
   static List<NodeInfo> listMinority(List<NodeInfo> nodes) {
-    return nodes.stream().collect(Collectors.groupingBy(selectDomainFunction(nodes))).values().stream()
+    return nodes.stream()
+        .collect(Collectors.groupingBy(selectDomainFunction(nodes)))
+        .values()
+        .stream()
         .filter(domain -> 2 * domain.size() > nodes.size())
         .flatMap(domain -> nodes.stream().filter(node -> !domain.contains(node)))
         .toList();

@@ -36,11 +36,13 @@ class WitnessSelectorTest {
   void spreadsOverZones(String nodeCounts, String expectedCounts) {
     ClusterState state = createZonedState(nodeCounts);
 
-    List<Grantor> witnesses = WitnessSelector.selectWitnesses(state, List.of(), _ -> true, _ -> true);
+    List<Grantor> witnesses =
+        WitnessSelector.selectWitnesses(state, List.of(), _ -> true, _ -> true);
 
     assertThat(countBy(witnesses, witness -> witness.findNode(state).zone()))
         .containsExactlyElementsOf(parseCounts(expectedCounts));
-    assertThat(WitnessSelector.selectWitnesses(state, witnesses, _ -> true, _ -> true)).isEqualTo(witnesses);
+    assertThat(WitnessSelector.selectWitnesses(state, witnesses, _ -> true, _ -> true))
+        .isEqualTo(witnesses);
   }
 
   @ParameterizedTest
@@ -69,7 +71,8 @@ class WitnessSelectorTest {
             TestStates.putNodes(ClusterState.EMPTY, nodes),
             List.of(nodes.getLast().withStatus(false, 2)));
 
-    assertThat(WitnessSelector.selectWitnesses(state, current, _ -> false, _ -> true)).isEqualTo(current);
+    assertThat(WitnessSelector.selectWitnesses(state, current, _ -> false, _ -> true))
+        .isEqualTo(current);
     assertThat(WitnessSelector.selectWitnesses(state, current, _ -> true, _ -> true))
         .hasSize(15)
         .containsAll(current.subList(0, 14))
@@ -87,7 +90,9 @@ class WitnessSelectorTest {
                 nodes.get(1).withStatus(false, 2),
                 nodes.get(2).withStatus(false, 3)));
 
-    assertThat(WitnessSelector.selectWitnesses(state, TestStates.listGrantors(nodes), _ -> true, _ -> true))
+    assertThat(
+            WitnessSelector.selectWitnesses(
+                state, TestStates.listGrantors(nodes), _ -> true, _ -> true))
         .isEqualTo(TestStates.listGrantors(List.of(nodes.get(0), nodes.get(2))));
   }
 

@@ -301,7 +301,8 @@ class ClosedWitnessScenarioTest {
   }
 
   private void finalizeUpgrade() {
-    fixture.checked.admin.submitRequest(primary.getProcess(), new FinalizeUpgradeRequest(), _ -> {});
+    fixture.checked.admin.submitRequest(
+        primary.getProcess(), new FinalizeUpgradeRequest(), _ -> {});
     simulation.runUntil(
         () -> fixture.getState().formatVersion() == FormatVersions.getLatest(), TIMEOUT_NANOS);
   }

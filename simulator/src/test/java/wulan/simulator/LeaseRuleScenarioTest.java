@@ -27,8 +27,8 @@ import wulan.state.lease.GrantorGroup;
  * acknowledged change. {@code LeaseChecker} runs after every event, and each test ends with all
  * checks of a random run.
  *
- * <p>The clusters have format version 4, in which a majority of the witnesses always grants a lease,
- * as it does later if they are open. Closed witnesses would hide the absence of a rule.
+ * <p>The clusters have format version 4, in which a majority of the witnesses always grants a
+ * lease, as it does later if they are open. Closed witnesses would hide the absence of a rule.
  */
 class LeaseRuleScenarioTest {
   private static final long SEED = Long.getLong("wulan.seed", 1);

@@ -25,7 +25,6 @@ class WitnessLossScenarioTest {
   /** The master marks nodes offline only after 10 s if most of them are silent. */
   private static final long WRITE_TIMEOUT_NANOS = Nanos.ofSeconds(15);
 
-
   private LeaseFixture fixture;
 
   @AfterEach
@@ -150,6 +149,16 @@ class WitnessLossScenarioTest {
 
     assertThat(fixture.cluster.listProcesses())
         .allMatch(process -> process.getClusterView().hasLease());
+  }
+
+  /** Rule 16. */
+  @Test
+  void searchesSurviveAZoneWithAllMasters() {
+    startZonedCluster("aaa", "abc");
+    stopZone("a");
+    fixture.simulation.runFor(Nanos.ofSeconds(3));
+
+    assertThat(fixture.listZone("b")).allMatch(fixture::hasLease);
   }
 
   /** Rule 17. Each letter is the zone of one node. */

@@ -72,7 +72,14 @@ public final class ClusterService {
     masterClient = new RetryingMasterClient(runtime, caller, view, this::hasResponsiveMaster, null);
     heartbeatClient =
         new HeartbeatClient(
-            runtime, localNode, clusterName, masterAddresses, membership, applier, caller, leaseService::getOpenedVersion);
+            runtime,
+            localNode,
+            clusterName,
+            masterAddresses,
+            membership,
+            applier,
+            caller,
+            leaseService::getOpenedVersion);
     applier.setProgressListener(
         () ->
             controlLoop.executeTask(

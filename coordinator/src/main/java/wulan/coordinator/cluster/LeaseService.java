@@ -150,7 +150,9 @@ final class LeaseService {
   private void handleRequest(NodeIdentity sender, LeaseRequest request) {
     // After a clean shutdown, the master counts this process as one that grants no lease.
     LeaseReply reply =
-        view.isSurrendered() ? null : applier.getGrantor().handleRequest(sender, request, voterLossVersion);
+        view.isSurrendered()
+            ? null
+            : applier.getGrantor().handleRequest(sender, request, voterLossVersion);
     if (reply != null) {
       requestListener.accept(sender);
       recordPosition(sender, request.position());

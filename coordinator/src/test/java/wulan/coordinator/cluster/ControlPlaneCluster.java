@@ -428,6 +428,13 @@ final class ControlPlaneCluster {
         nodes.stream().map(Node::getAddress).filter(address -> !side.contains(address)).toList());
   }
 
+  /** Returns while every data node knows all lease witnesses to be open, and no master does. */
+  void openWitnesses() {
+    masters.forEach(master -> master.machine.setPaused(true));
+    simulation.runFor(Nanos.ofMillis(500));
+    masters.forEach(master -> master.machine.setPaused(false));
+  }
+
   void runSeconds(int seconds) {
     simulation.runFor(Nanos.ofSeconds(seconds));
   }

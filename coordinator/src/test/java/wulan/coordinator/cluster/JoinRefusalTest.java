@@ -98,6 +98,7 @@ class JoinRefusalTest {
   @Test
   void cloneWaitsWhileMostDataNodesCanRenewTheLeaseOfItsOriginal() {
     Node clone = createClone();
+    cluster.openWitnesses();
     cluster.isolateNode(target, cluster.dataNodes.get(1));
     clone.startNode();
 
@@ -320,6 +321,7 @@ class JoinRefusalTest {
     cluster.runSeconds(1);
     List<SimulatedDisk> currentDisks = copyMasterDisks();
     restartMasters(backups);
+    cluster.runSeconds(1); // The other witnesses learn that this one is open.
     target.restartNode();
     return currentDisks;
   }

@@ -47,6 +47,7 @@ class StateLeaseTest {
   void changeIsNotAcknowledgedWhileAMajorityIslandServesWithoutIt() {
     ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(2, 3, 5);
     List<Node> island = cluster.dataNodes.subList(2, 5);
+    cluster.openWitnesses();
     cluster.isolateNode(island.toArray(Node[]::new));
     assertThatThrownBy(
             () ->
@@ -66,6 +67,7 @@ class StateLeaseTest {
     cluster.awaitConvergence();
     cluster.runSeconds(1);
     List<Node> island = cluster.dataNodes.subList(0, 2);
+    cluster.openWitnesses();
     cluster.isolateNode(island.toArray(Node[]::new));
     cluster.dataNodes.subList(3, 7).forEach(Node::startNode);
     cluster.runSeconds(3);

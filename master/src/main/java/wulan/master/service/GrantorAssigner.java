@@ -36,7 +36,8 @@ final class GrantorAssigner {
 
   /** Adds any change of the groups as the last step of the batch in {@code builder}. */
   @SuppressWarnings("ReferenceEquality") // Versions share their unchanged parts.
-  void assignGrantors(StateBuilder builder, long acknowledgedVersion, double openWitnessShare, long nowNanos) {
+  void assignGrantors(
+      StateBuilder builder, long acknowledgedVersion, double openWitnessShare, long nowNanos) {
     ClusterState state = builder.getBaseState();
     List<Member> voters = voterSupplier.get();
     boolean closesWitnesses = closingPacer.isClosingDue(openWitnessShare, nowNanos);

@@ -477,7 +477,10 @@ final class MasterTerm implements MasterContext {
             () -> batchBytes < MAX_BATCH_BYTES);
     components.reconcileAll(builder);
     grantorAssigner.assignGrantors(
-        builder, acknowledgedVersion, acknowledgements.computeOpenWitnessShare(), scheduler.getNanos());
+        builder,
+        acknowledgedVersion,
+        acknowledgements.computeOpenWitnessShare(),
+        scheduler.getNanos());
     RaftNode raft = dependencies.raft();
     boolean proposes = !builder.getChanges().isEmpty() || proposalNeeded;
     byte[] data = proposes ? encodeVerifiedEntry(builder) : null;

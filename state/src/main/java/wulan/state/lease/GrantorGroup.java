@@ -70,6 +70,7 @@ public record GrantorGroup(
   }
 
   public GrantorGroup withMembers(List<Grantor> newMembers) {
-    return new GrantorGroup(kind, newMembers, createdVersion, replacedVersion, largeQuorum, minorityIds);
+    return new GrantorGroup(
+        kind, newMembers, createdVersion, replacedVersion, largeQuorum, minorityIds);
   }
 }
