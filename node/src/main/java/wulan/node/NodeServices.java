@@ -179,7 +179,7 @@ public final class NodeServices {
           replication.getLogId(), replication::createNodeReport, replication::hasOpeningCopy);
     }
     new ProblemReporter(
-            runtime.getIdentity(),
+            runtime,
             view,
             masterClient,
             () -> cluster.getStats().voterWaitReason() != null,

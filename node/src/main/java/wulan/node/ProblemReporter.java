@@ -5,7 +5,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import wulan.runtime.Callback;
 import wulan.runtime.Nanos;
-import wulan.runtime.NodeIdentity;
+import wulan.runtime.NodeRuntime;
+import wulan.runtime.codec.Feature;
 import wulan.runtime.ShardId;
 import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
@@ -20,7 +21,7 @@ final class ProblemReporter {
   private static final long CHECK_INTERVAL_NANOS = Nanos.ofMillis(200);
   private static final long REQUEST_TIMEOUT_NANOS = Nanos.ofSeconds(5);
 
-  private final NodeIdentity identity;
+  private final NodeRuntime runtime;
   private final ClusterView view;
   private final MasterClient masterClient;
   private final BooleanSupplier cannotVote;
@@ -29,12 +30,12 @@ final class ProblemReporter {
 
   /** {@code damagedShards} must list equal shards in an equal order. */
   ProblemReporter(
-      NodeIdentity identity,
+      NodeRuntime runtime,
       ClusterView view,
       MasterClient masterClient,
       BooleanSupplier cannotVote,
       Supplier<List<ShardId>> damagedShards) {
-    this.identity = identity;
+    this.runtime = runtime;
     this.view = view;
     this.masterClient = masterClient;
     this.cannotVote = cannotVote;
@@ -49,7 +50,7 @@ final class ProblemReporter {
 
   private void reportChange() {
     ClusterState state = view.getState();
-    NodeInfo node = state.findProcess(identity);
+    NodeInfo node = state.findProcess(runtime.getIdentity());
     if (requestInFlight || node == null || !node.online()) {
       return;
     }
@@ -57,7 +58,8 @@ final class ProblemReporter {
     NodeProblems problems =
         new NodeProblems(
             cannotVote.getAsBoolean(),
-            node.replaying() ? node.problems().damagedShards() : damagedShards.get());
+            node.replaying() ? node.problems().damagedShards() : damagedShards.get(),
+            Feature.STALL_REPORTS.isEnabled(state.formatVersion()) ? runtime.listStalledComponents() : List.of());
     if (!problems.equals(node.problems())) {
       requestInFlight = true;
       masterClient.submitRequest(

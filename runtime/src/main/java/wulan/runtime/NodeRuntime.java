@@ -1,5 +1,6 @@
 package wulan.runtime;
 
+import java.util.List;
 import java.io.UncheckedIOException;
 import wulan.runtime.budget.BackgroundBudget;
 import wulan.runtime.disk.Disk;
@@ -40,6 +41,12 @@ public interface NodeRuntime {
     SCRIPT
   }
 
+  /** The name of the loop of {@link Lane.Kind#SEARCH} in {@link #listStalledComponents}. */
+  String SEARCH_LOOP_NAME = "client loop";
+
+  /** The time without a task from which that loop is stalled. */
+  long SEARCH_LOOP_STALL_NANOS = Nanos.ofSeconds(5);
+
   NodeIdentity getIdentity();
 
   /** Returns how many times this data directory has been started, including this run. */
@@ -74,6 +81,13 @@ public interface NodeRuntime {
 
   /** Returns the budget that all background work of this node shares. */
   BackgroundBudget getBackgroundBudget();
+
+  /**
+   * Returns the names of the parts of this process that have stopped, in a fixed order: calls on
+   * store files that do not return, and loops that start no task. Overload adds none. The control,
+   * data and state loops and the WAL are omitted, because the heartbeats cover them. Thread-safe.
+   */
+  List<String> listStalledComponents();
 
   /**
    * Stops the node as a crash would, for example after a failed fsync. Callable from any thread.

@@ -1,5 +1,6 @@
 package wulan.server;
 
+import wulan.server.runtime.StallMonitor;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoopGroup;
 import java.io.Closeable;
@@ -141,6 +142,10 @@ public final class Node implements Closeable {
             options.getShutdownGraceNanos(),
             options.getShutdownCatchUpTimeoutNanos());
     runtime.startLoops();
+    if (httpThreadCount > 0) {
+      httpLoops.forEach(
+          loop -> runtime.getStallMonitor().watchLoop("http loop", loop, () -> 0, StallMonitor.LONG_STALL_TIMEOUT));
+    }
     awaitBinding(transportBinding, options.getTransportBindAddress());
     awaitBinding(httpBinding, options.getHttpBindAddress());
     LOG.info(

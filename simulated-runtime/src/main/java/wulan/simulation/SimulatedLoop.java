@@ -50,6 +50,7 @@ final class SimulatedLoop implements Scheduler {
   private long lastTaskNanos;
   private long startedTaskCount;
   private boolean stalled;
+  private long stallStartNanos;
   private boolean heldTaskScheduled;
 
   SimulatedLoop(Simulation simulation, SimulatedProcess process) {
@@ -108,8 +109,13 @@ final class SimulatedLoop implements Scheduler {
   }
 
   void setStalled(boolean newStalled) {
+    stallStartNanos = stalled ? stallStartNanos : simulation.getNanos();
     stalled = newStalled;
     resumeTasks();
+  }
+
+  long getStalledNanos() {
+    return stalled ? simulation.getNanos() - stallStartNanos : 0;
   }
 
   /** Runs {@code task} now, holds it behind earlier held tasks, or drops it after a stop. */

@@ -95,6 +95,12 @@ public final class SimulatedMachine {
     extraTaskNanos += nanos;
   }
 
+  /** As {@link #prolongCurrentTask}, for a task that spends {@code nanos} in one store read. */
+  public void blockCurrentRead(long nanos) {
+    prolongCurrentTask(nanos);
+    requireNonNull(process).recordBlockedRead(nanos);
+  }
+
   /** Holds or releases the event loop of {@code lane}, while the process's other loops run. */
   public void setLoopStalled(Lane.Kind lane, boolean stalled) {
     if (process != null) {

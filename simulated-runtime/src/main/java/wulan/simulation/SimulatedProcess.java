@@ -1,5 +1,8 @@
 package wulan.simulation;
 
+import wulan.runtime.disk.FileCalls;
+import java.util.ArrayList;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -46,6 +49,7 @@ final class SimulatedProcess implements NodeRuntime {
   private final BackgroundBudget backgroundBudget;
   private boolean paused;
   private long suspendedNanos;
+  private int stalledReadCount;
 
   SimulatedProcess(
       Simulation simulation, SimulatedMachine machine, NodeFormat format, double clockRate) {
@@ -146,6 +150,26 @@ final class SimulatedProcess implements NodeRuntime {
         return 0;
       }
     };
+  }
+
+  @Override
+  public List<String> listStalledComponents() {
+    List<String> names = new ArrayList<>();
+    if (stalledReadCount > 0) {
+      names.add(FileCalls.Kind.READ.componentName);
+    }
+    if (getEndpoint(Lane.Kind.SEARCH).loop.getStalledNanos() >= SEARCH_LOOP_STALL_NANOS) {
+      names.add(SEARCH_LOOP_NAME);
+    }
+    return names;
+  }
+
+  /** Records a store read that starts now, and returns after {@code nanos}. */
+  void recordBlockedRead(long nanos) {
+    if (nanos > FileCalls.Kind.READ.stallNanos) {
+      simulation.scheduleEvent(FileCalls.Kind.READ.stallNanos, () -> stalledReadCount++);
+      simulation.scheduleEvent(nanos, () -> stalledReadCount--);
+    }
   }
 
   @Override

@@ -49,29 +49,6 @@ class AvailabilityKnownIssuesTest {
 
   @Test
   @ExpectedToFail(
-      value = "No timeout applies to the store tasks of a primary.",
-      withExceptions = AssertionError.class)
-  void primaryWithBlockedStoreReadsFailsOver() {
-    startCluster(3);
-    long primaryTerm = fixture.getRouting().primaryTerm();
-    fixture
-        .primary
-        .getProcess()
-        .engine()
-        .findStore(new ShardId(fixture.index.uuid(), 0))
-        .startFailing(() -> fixture.primary.getMachine().prolongCurrentTask(Nanos.ofSeconds(3600)));
-
-    for (int second = 0; second < 100; second += 5) {
-      fixture.checked.documents.getDocuments(
-          fixture.otherNodes.getFirst().getProcess(), fixture.index, List.of("b"));
-      fixture.simulation.runFor(Nanos.ofSeconds(5));
-    }
-
-    assertThat(fixture.getRouting().primaryTerm()).as("primary term").isGreaterThan(primaryTerm);
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "The recovery lane takes no relay, and the master chooses no other target.",
       withExceptions = AssertionError.class)
   void rebuildEndsDespiteABrokenLinkToItsTarget() {

@@ -36,6 +36,7 @@ public final class ClusterService {
   private final NodeRuntime runtime;
   private final String clusterName;
   private final boolean dataNode;
+  private final boolean masterEligible;
   private final MembershipFile membership;
   private final Scheduler controlLoop;
   private final Scheduler dataLoop;
@@ -55,6 +56,7 @@ public final class ClusterService {
     this.runtime = runtime;
     this.clusterName = clusterName;
     dataNode = localNode.dataNode();
+    masterEligible = localNode.masterEligible();
     controlLoop = runtime.getLane(Lane.Kind.CONTROL).scheduler();
     dataLoop = runtime.getLane(Lane.Kind.DATA).scheduler();
     view = new LeasedClusterView(dataLoop, runtime.getIdentity());
@@ -106,7 +108,7 @@ public final class ClusterService {
    */
   public void startService(
       long logId, Supplier<NodeReport> reportSupplier, BooleanSupplier hasOpeningCopy) {
-    DelayMonitor monitor = new DelayMonitor(runtime, view, reportSupplier, hasOpeningCopy);
+    DelayMonitor monitor = new DelayMonitor(runtime, masterEligible, view, reportSupplier, hasOpeningCopy);
     delayNanos = monitor::getDelayNanos;
     try {
       membership.recordBoot(logId, monitor.createReport().walPosition(), dataNode);

@@ -1,5 +1,6 @@
 package wulan.coordinator.cluster;
 
+import wulan.runtime.task.LoopStallCounter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -41,17 +42,21 @@ final class DelayMonitor {
   /** The latest samples, oldest first. */
   private volatile List<Sample> samples;
 
-  // Control loop only.
-  private long observedTaskCount;
-  private int stalledTickCount;
+  /** Control loop only. Only a master's state lane has a loop of its own. */
+  private final List<LoopStallCounter> loopStalls = new ArrayList<>();
 
   /** Calls {@code reportSupplier} once inline, and later on the data loop. */
   DelayMonitor(
       NodeRuntime runtime,
+      boolean masterEligible,
       ClusterView view,
       Supplier<NodeReport> reportSupplier,
       BooleanSupplier hasOpeningCopy) {
     this.dataLoop = runtime.getLane(Lane.Kind.DATA).scheduler();
+    loopStalls.add(new LoopStallCounter(dataLoop));
+    if (masterEligible) {
+      loopStalls.add(new LoopStallCounter(runtime.getLane(Lane.Kind.STATE).scheduler()));
+    }
     this.reportSupplier = reportSupplier;
     this.diskProbe = new DiskProbe(runtime, view, hasOpeningCopy);
     this.linkProbe = new LinkProbe(runtime);
@@ -65,15 +70,10 @@ final class DelayMonitor {
     dataLoop.executeTask(() -> dataLoop.scheduleRepeating(SAMPLE_INTERVAL_NANOS, this::takeSample));
   }
 
-  /**
-   * Looks for progress of the data loop, once a heartbeat interval on the control loop. A stall is
-   * counted in these ticks, so that a pause of the whole process is none.
-   */
+  /** Call it once a heartbeat interval on the control loop. */
   void handleTick(ClusterState state) {
     isolationProbe.handleTick(state);
-    long taskCount = dataLoop.getStartedTaskCount();
-    stalledTickCount = taskCount == observedTaskCount ? stalledTickCount + 1 : 0;
-    observedTaskCount = taskCount;
+    loopStalls.forEach(LoopStallCounter::handleTick);
   }
 
   /** Takes the round-trip time of a heartbeat. Control loop only. */
@@ -93,7 +93,7 @@ final class DelayMonitor {
         Math.max(report.oldestPendingSyncNanos(), latest.pendingProbeNanos()),
         report.diskUsage(),
         Math.max(getDelayNanos(), linkProbe.getDelayNanos()),
-        stalledTickCount * Heartbeat.INTERVAL_NANOS,
+        loopStalls.stream().mapToInt(LoopStallCounter::getStalledTickCount).max().orElse(0) * Heartbeat.INTERVAL_NANOS,
         Stream.concat(silentReplicas.stream(), isolationProbe.listUnreachablePeers().stream())
             .distinct()
             .toList(),

@@ -296,7 +296,7 @@ final class FailureDetector {
           + Nanos.toMillis(observation.pendingSyncNanos)
           + " ms";
     } else if (observation.stalledNanos > STALLED_NANOS) {
-      return "its data loop has started no task for "
+      return "its data loop or its state loop has started no task for "
           + Nanos.toMillis(observation.stalledNanos)
           + " ms";
     } else if (tick - observation.progressTick > STUCK_APPLIER_TICKS) {

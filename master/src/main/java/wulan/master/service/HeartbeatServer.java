@@ -1,5 +1,6 @@
 package wulan.master.service;
 
+import wulan.runtime.task.LoopStallCounter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,10 +47,7 @@ final class HeartbeatServer {
   private final NodeContacts contacts = new NodeContacts();
   private final LeaseRenewals renewals;
   private @Nullable Session session;
-  private long stateLoopTaskCount;
-
-  /** The ticks in which the state loop, which has a timer of the same interval, started no task. */
-  private int stalledTickCount;
+  private final LoopStallCounter stateLoopStall;
 
   /** The part of one term of leadership that lives on the control loop. */
   private static final class Session {
@@ -90,6 +88,7 @@ final class HeartbeatServer {
     this.identity = runtime.getIdentity();
     this.lane = runtime.getLane(Lane.Kind.CONTROL);
     this.stateLoop = runtime.getLane(Lane.Kind.STATE).scheduler();
+    this.stateLoopStall = new LoopStallCounter(stateLoop);
     this.renewals = new LeaseRenewals(runtime);
     this.raft = raft;
     this.reachSurvey = reachSurvey;
@@ -146,10 +145,8 @@ final class HeartbeatServer {
   private void handleTick() {
     contacts.handleTick();
     renewals.handleTick();
-    long taskCount = stateLoop.getStartedTaskCount();
-    stalledTickCount = taskCount == stateLoopTaskCount ? stalledTickCount + 1 : 0;
-    stateLoopTaskCount = taskCount;
-    raft.setApplicationStalled(stalledTickCount >= STALLED_STATE_LOOP_TICKS);
+    stateLoopStall.handleTick();
+    raft.setApplicationStalled(stateLoopStall.getStalledTickCount() >= STALLED_STATE_LOOP_TICKS);
     if (session != null && !raft.isCommitStalled()) {
       session.detector.handleTick();
       forwardHeartbeats(session);

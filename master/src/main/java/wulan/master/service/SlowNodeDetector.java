@@ -1,5 +1,7 @@
 package wulan.master.service;
 
+import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -43,7 +45,7 @@ final class SlowNodeDetector implements MasterComponent {
   /** The time by which a slow node's timely periods must exceed its late ones. */
   private static final long CLEAR_NANOS = Nanos.ofSeconds(30);
 
-  /** The same after the isolation of a node that is not late. */
+  /** The same after the isolation or a short stall of a node that is not late. */
   private static final long ISOLATION_CLEAR_NANOS = Nanos.ofSeconds(5);
 
   /** A host can be late only under load, so each repeated mark doubles its time to clear. */
@@ -120,9 +122,16 @@ final class SlowNodeDetector implements MasterComponent {
       // A pause of the master is no evidence.
       checkDelays(builder, Math.min(nowNanos - checkNanos, 2 * CHECK_INTERVAL_NANOS));
       checkNanos = nowNanos;
+      markNodesAtOnce(
+          builder,
+          node -> node.problems().isStalled(),
+          node -> "it has the stalled components " + node.problems().stalledComponents());
     }
     if (!isolatedProcesses.isEmpty()) {
-      markIsolatedNodes(builder);
+      markNodesAtOnce(
+          builder,
+          node -> isolatedProcesses.contains(node.identity()),
+          _ -> "several data nodes cannot exchange messages with it");
       isolatedProcesses.clear();
     }
   }
@@ -147,7 +156,7 @@ final class SlowNodeDetector implements MasterComponent {
               Math.clamp(
                   record.lateNanos + (hostLate ? elapsedNanos : -elapsedNanos), 0, HOST_MARK_NANOS);
           for (NodeInfo node : hostNodes) {
-            boolean late = hostLate || getDelayNanos(node) >= thresholdNanos;
+            boolean late = hostLate || getDelayNanos(node) >= thresholdNanos || (node.online() && node.problems().isStalled());
             recordLateness(builder, node, late ? elapsedNanos : -elapsedNanos);
           }
         });
@@ -245,18 +254,19 @@ final class SlowNodeDetector implements MasterComponent {
   }
 
   /** The limit is half of the data nodes, because one of two zones can be isolated. */
-  private void markIsolatedNodes(StateBuilder builder) {
+  private void markNodesAtOnce(
+      StateBuilder builder, Predicate<NodeInfo> faulty, Function<NodeInfo, String> getReason) {
     List<NodeInfo> nodes =
         builder.getState().nodes().values().stream().filter(NodeInfo::dataNode).toList();
     for (NodeInfo node : nodes) {
-      if (!node.online() || !isolatedProcesses.contains(node.identity())) {
+      if (!node.online() || !faulty.test(node)) {
         continue;
       }
       NodeRecord record = getRecord(node);
       if (node.slow()) {
         record.lateNanos = Math.max(record.lateNanos, ISOLATION_CLEAR_NANOS);
       } else if (countMarks(builder) < nodes.size() / 2) {
-        markNode(builder, node, CLEAR_NANOS, "several data nodes cannot exchange messages with it");
+        markNode(builder, node, CLEAR_NANOS, getReason.apply(node));
         record.lateNanos = ISOLATION_CLEAR_NANOS;
       }
     }

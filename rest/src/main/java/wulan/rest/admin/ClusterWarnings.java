@@ -1,5 +1,6 @@
 package wulan.rest.admin;
 
+import java.util.Comparator;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -48,6 +49,14 @@ public final class ClusterWarnings {
             .filter(node -> node.online() && node.problems().cannotVote())
             .map(NodeInfo::name);
     return Stream.concat(offlineNames, waitingNames).distinct().sorted().toList();
+  }
+
+  /** Returns the online nodes with a stalled component, sorted by name. */
+  public static List<NodeInfo> listStalledNodes(ClusterState state) {
+    return state.nodes().values().stream()
+        .filter(node -> node.online() && node.problems().isStalled())
+        .sorted(Comparator.comparing(NodeInfo::name))
+        .toList();
   }
 
   public static List<Grantor> listVoters(ClusterState state) {

@@ -28,6 +28,10 @@ record HealthExplanation(AdminContext context, ClusterState state, List<IndexSta
     renderLostDocuments(json);
     ClusterWarnings.listMissingVoters(state)
         .forEach(name -> json.withArrayProperty("missing_voters").add(name));
+    for (NodeInfo node : ClusterWarnings.listStalledNodes(state)) {
+      ObjectNode entry = json.withArrayProperty("stalled_nodes").addObject().put("node", node.name());
+      node.problems().stalledComponents().forEach(entry.putArray("components")::add);
+    }
     for (NodeInfo node : Nodes.listOnlineNodes(state)) {
       if (node.slow()) {
         json.withArrayProperty("slow_nodes").add(node.name());

@@ -96,6 +96,10 @@ record StatusReport(
         ClusterWarnings.listMissingVoters(state));
     addWarning(
         warnings,
+        "A disk or an event loop of these nodes is stalled: %s. Check their disks, and restart them.",
+        ClusterWarnings.listStalledNodes(state).stream().map(NodeInfo::name).toList());
+    addWarning(
+        warnings,
         "These shards have lost or corrupt documents: %s. Overwrite or delete those that their nodes' logs name.",
         ClusterWarnings.listDamagedShards(state, state.indices().values()).stream()
             .map(shard -> shard.index() + "[" + shard.number() + "]")

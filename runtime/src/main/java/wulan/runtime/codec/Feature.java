@@ -61,6 +61,9 @@ public enum Feature {
 
   /** Closed lease witnesses can acknowledge a version although they are under half of a group. */
   CLOSED_WITNESSES(5),
+
+  /** The state names the stalled components of each node. */
+  STALL_REPORTS(5),
   ;
 
   private final int firstVersion;

@@ -1,5 +1,6 @@
 package wulan.server.runtime;
 
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -75,6 +76,7 @@ public final class ProcessRuntime implements NodeRuntime {
   private final Transport transport;
   private final SearchPool searchPool;
   private final LoopWatchdog watchdog;
+  private final StallMonitor stallMonitor = new StallMonitor();
   private final ScheduledExecutorService maintenance =
       Executors.newScheduledThreadPool(2, new DefaultThreadFactory("maintenance", true));
 
@@ -122,6 +124,7 @@ public final class ProcessRuntime implements NodeRuntime {
                 .filter(scheduler -> scheduler != getScheduler(Lane.Kind.RECOVERY))
                 .toList());
     scheduleMaintenance(LoopWatchdog.CHECK_INTERVAL, watchdog::checkLoops);
+    scheduleMaintenance(StallMonitor.CHECK_INTERVAL, stallMonitor::checkComponents);
     int processorCount = Runtime.getRuntime().availableProcessors();
     createPool(Pool.SYNC, SYNC_THREAD_COUNT);
     // Lookups can wait for the disk, so there are threads to spare on a small machine.
@@ -152,6 +155,22 @@ public final class ProcessRuntime implements NodeRuntime {
 
   public void startLoops() {
     started.complete(Unit.INSTANCE);
+    watchLoop(SEARCH_LOOP_NAME, Lane.Kind.SEARCH, Duration.ofNanos(SEARCH_LOOP_STALL_NANOS));
+    watchLoop("recovery loop", Lane.Kind.RECOVERY, StallMonitor.LONG_STALL_TIMEOUT);
+  }
+
+  private void watchLoop(String name, Lane.Kind kind, Duration timeout) {
+    LoopScheduler loop = getScheduler(kind);
+    stallMonitor.watchLoop(name, loop::executeTask, loop::getStartedTaskCount, timeout);
+  }
+
+  public StallMonitor getStallMonitor() {
+    return stallMonitor;
+  }
+
+  @Override
+  public List<String> listStalledComponents() {
+    return stallMonitor.listStalledComponents();
   }
 
   /** Runs {@code task}, which can block, off the loops with {@code interval} between its runs. */
@@ -262,7 +281,7 @@ public final class ProcessRuntime implements NodeRuntime {
     maintenance.close();
     try {
       var terminations = schedulers.values().stream().map(LoopScheduler::shutDown).toList();
-      startLoops();
+      started.complete(Unit.INSTANCE);
       for (var termination : terminations) {
         termination.get();
       }

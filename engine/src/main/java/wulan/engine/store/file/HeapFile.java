@@ -64,7 +64,7 @@ final class HeapFile extends OutputStream {
 
   void copyTo(OutputStream output) throws IOException {
     for (byte[] chunk : requireNonNull(chunks).values()) {
-      output.write(chunk);
+      SyncingStream.writeRange(output, chunk, 0, chunk.length);
     }
   }
 

@@ -1,5 +1,6 @@
 package wulan.engine.store.file;
 
+import wulan.runtime.disk.FileCalls;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -127,7 +128,11 @@ public final class ReadableFile implements ByteSource, Closeable {
     }
     FileChannel current = channel;
     try {
-      current = current != null ? current : FileChannel.open(directory.getPath().resolve(name));
+      if (current == null) {
+        current =
+            FileCalls.runCall(
+                FileCalls.Kind.READ, () -> FileChannel.open(directory.getPath().resolve(name)));
+      }
     } catch (NoSuchFileException _) {
       throw new CorruptDataException(this + " is missing");
     }

@@ -1,5 +1,7 @@
 package wulan.engine.store.file;
 
+import wulan.runtime.Unit;
+import wulan.runtime.disk.FileCalls;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -38,9 +40,14 @@ public class StoreDirectory {
    * failure for a directory, after which a commit that is not durable would release its WAL.
    */
   public static void syncDirectory(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path)) {
-      channel.force(true);
-    }
+    FileCalls.runCall(
+        FileCalls.Kind.SYNC,
+        () -> {
+          try (FileChannel channel = FileChannel.open(path)) {
+            channel.force(true);
+          }
+          return Unit.INSTANCE;
+        });
   }
 
   /** Continues the state of the shard's {@code previous} directory. Called before any other use. */
@@ -105,17 +112,24 @@ public class StoreDirectory {
 
   /** Creates the file {@code name}, which must not exist, and returns an unbuffered stream. */
   public OutputStream createFile(String name) throws IOException {
-    return Files.newOutputStream(path.resolve(name), StandardOpenOption.CREATE_NEW);
+    return FileCalls.runCall(
+        FileCalls.Kind.WRITE,
+        () -> Files.newOutputStream(path.resolve(name), StandardOpenOption.CREATE_NEW));
   }
 
   /** Reads from {@code channel}, which is open on the file {@code name}; returns -1 at its end. */
   public int readFile(String name, FileChannel channel, ByteBuffer target, long offset)
       throws IOException {
-    return channel.read(target, offset);
+    return FileCalls.runCall(FileCalls.Kind.READ, () -> channel.read(target, offset));
   }
 
   public void syncFile(String name) throws IOException {
-    IOUtils.fsync(path.resolve(name), false);
+    FileCalls.runCall(
+        FileCalls.Kind.SYNC,
+        () -> {
+          IOUtils.fsync(path.resolve(name), false);
+          return Unit.INSTANCE;
+        });
   }
 
   public void truncateFile(String name, long length) throws IOException {

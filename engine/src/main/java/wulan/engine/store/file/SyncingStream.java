@@ -1,5 +1,7 @@
 package wulan.engine.store.file;
 
+import wulan.runtime.Unit;
+import wulan.runtime.disk.FileCalls;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -30,7 +32,14 @@ public final class SyncingStream extends FilterOutputStream {
   static void writeRange(OutputStream output, byte[] bytes, int offset, int length)
       throws IOException {
     for (int start = 0; start < length; start += Math.min(MAX_WRITE_BYTES, length - start)) {
-      output.write(bytes, offset + start, Math.min(MAX_WRITE_BYTES, length - start));
+      int partOffset = offset + start;
+      int partLength = Math.min(MAX_WRITE_BYTES, length - start);
+      FileCalls.runCall(
+          FileCalls.Kind.WRITE,
+          () -> {
+            output.write(bytes, partOffset, partLength);
+            return Unit.INSTANCE;
+          });
     }
   }
 

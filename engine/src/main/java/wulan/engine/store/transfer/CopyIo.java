@@ -1,5 +1,7 @@
 package wulan.engine.store.transfer;
 
+import wulan.runtime.Unit;
+import wulan.runtime.disk.FileCalls;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -69,7 +71,7 @@ public final class CopyIo {
     }
     try (FileChannel channel = FileChannel.open(path, CREATE, WRITE)) {
       writeFully(channel, offset, bytes, directLength, bytes.limit());
-      channel.force(false);
+      FileCalls.runCall(FileCalls.Kind.COPY, () -> { channel.force(false); return Unit.INSTANCE; });
     }
   }
 
@@ -77,8 +79,10 @@ public final class CopyIo {
       throws IOException {
     for (int index = 0; index < length; ) {
       int count;
+      ByteBuffer request = sliceRequest(target, index, target.limit());
+      long position = offset + index;
       try {
-        count = channel.read(sliceRequest(target, index, target.limit()), offset + index);
+        count = FileCalls.runCall(FileCalls.Kind.COPY, () -> channel.read(request, position));
       } catch (IOException exception) {
         throw new ReadFailedException(String.valueOf(exception.getMessage()), exception);
       }
@@ -93,7 +97,9 @@ public final class CopyIo {
       FileChannel channel, long offset, ByteBuffer bytes, int startIndex, int endIndex)
       throws IOException {
     for (int index = startIndex; index < endIndex; ) {
-      index += channel.write(sliceRequest(bytes, index, endIndex), offset + index);
+      ByteBuffer request = sliceRequest(bytes, index, endIndex);
+      long position = offset + index;
+      index += FileCalls.runCall(FileCalls.Kind.COPY, () -> channel.write(request, position));
     }
   }
 
