@@ -20,21 +20,6 @@ class AvailabilityKnownIssuesTest {
 
   @Test
   @ExpectedToFail(
-      value = "Heartbeats and lease requests take no relay.",
-      withExceptions = AssertionError.class)
-  void brokenLinkToTheElectedMasterEvictsNoNode() {
-    startCluster(3);
-    SteadyLoad load = new SteadyLoad(fixture.checked, fixture.index, fixture.otherNodes, 20);
-
-    fixture.separateNodes(List.of(fixture.getLeader()), List.of(fixture.replica));
-    fixture.simulation.runFor(Nanos.ofSeconds(10));
-
-    assertThat(load.getEvictionCount()).as("evictions of running nodes").isZero();
-    assertThat(load.getInSyncRemovalCount()).as("removals from the in-sync set").isZero();
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "The mastership moves to a master that reaches a single further node.",
       withExceptions = AssertionError.class)
   void oneUnreachableNodeWithoutCopiesCausesNoElection() {

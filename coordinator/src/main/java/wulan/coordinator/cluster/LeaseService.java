@@ -54,12 +54,13 @@ final class LeaseService {
     this.holder = new LeaseHolder(identity);
     lane.network().registerHandler(LeaseRequest.class, this::handleRequest);
     lane.network().registerHandler(LeaseReply.class, this::handleReply);
-    runtime
-        .getLane(Lane.Kind.STATE)
+    for (Lane queryLane : List.of(lane, runtime.getLane(Lane.Kind.STATE))) {
+    queryLane
         .rpc()
         .registerHandler(
             RenewalQuery.class,
             (_, _, reply) -> reply.onSuccess(new RenewalQuery.Response(view.getRenewalAgeNanos())));
+    }
   }
 
   /** {@code listener} receives the sender of each request of this cluster. Thread-safe. */

@@ -6,8 +6,8 @@ import wulan.runtime.network.Message;
 import wulan.runtime.network.Request;
 
 /**
- * Asks a node, on the state lane, when it last renewed its state lease. The elected master sends it
- * while the control lane's connections to that node seem to be stalled.
+ * Asks a node when it last renewed its state lease. The elected master sends it on the state lane,
+ * and its followers on the control lane, while the master's connection to that node seems stalled.
  */
 @TypeId(520)
 @Since(5)

@@ -26,7 +26,8 @@ import wulan.state.settings.ClusterSettings;
  * timeout grows with the recent lateness of a node, of its host or of the whole cluster, with
  * repeated evictions of the node, while it is slow, and while most nodes are silent. {@link
  * EarlyMarks} shortens it for a few nodes, and {@link SharedSilence} fixes it for a silent host or
- * zone.
+ * zone. The mark of a node that a follower still reaches is <em>deferred</em>, so that {@link
+ * ReachSurvey} can move the leadership first.
  */
 final class FailureDetector {
   static final long TICK_NANOS = Nanos.ofMillis(100);
@@ -79,6 +80,10 @@ final class FailureDetector {
 
     long watchedStatusVersion;
     boolean suspected;
+
+    /** Whether its mark has been deferred since the last reply that it has received. */
+    boolean deferred;
+
     int evictionCount;
     long evictionTick;
 
@@ -134,6 +139,12 @@ final class FailureDetector {
     return tick;
   }
 
+  /** Returns whether {@code node} is online only because a follower reaches it. */
+  boolean isMarkDeferred(NodeInfo node) {
+    Observation observation = observations.get(node.identity());
+    return observation != null && observation.deferred;
+  }
+
   void setState(ClusterState newState) {
     state = newState;
   }
@@ -149,12 +160,13 @@ final class FailureDetector {
     }
     Observation observation = observations.computeIfAbsent(sender, _ -> new Observation());
     long latenessTicks = tick - observation.heartbeatTick - HEARTBEAT_TICKS - 1;
-    if (observation.heard && !observation.suspected && latenessTicks < MAX_SILENCE_TICKS) {
+    if (observation.heard && !observation.suspected && !observation.deferred && latenessTicks < MAX_SILENCE_TICKS) {
       observation.latenessTicks = Math.max(observation.latenessTicks, (double) latenessTicks);
     }
     long replyLatenessTicks =
         observation.heartbeatTick - observation.roundTripTick - HEARTBEAT_TICKS;
     if (observation.missedReplyCount > 0
+        && !observation.deferred
         && heartbeat.masterTick() > observation.roundTripTick
         && replyLatenessTicks <= MAX_REPLY_LATENESS_TICKS) {
       observation.latenessTicks = Math.max(observation.latenessTicks, (double) replyLatenessTicks);
@@ -172,6 +184,7 @@ final class FailureDetector {
     if (heartbeat.masterTick() <= tick) {
       observation.roundTripTick = Math.max(observation.roundTripTick, heartbeat.masterTick());
     }
+    observation.deferred &= tick - observation.roundTripTick > OVERDUE_TICKS;
     if (heartbeat.appliedVersion() > observation.appliedVersion
         || heartbeat.appliedVersion() >= state.version()) {
       observation.appliedVersion = heartbeat.appliedVersion();
@@ -188,11 +201,32 @@ final class FailureDetector {
         Observation observation = watchNode(node);
         if (++observation.disconnectCount == 1) {
           network.sendMessage(address, new Heartbeat.Probe());
-        } else {
-          suspectNode(node, "its connection was closed, and a new one failed");
+        } else if (!observation.suspected) {
+          handleRefusedConnection(node, observation);
         }
       }
     }
+  }
+
+  private void handleRefusedConnection(NodeInfo node, Observation observation) {
+    Runnable suspect =
+        () -> {
+          if (observation.disconnectCount > 1
+              && observation.watchedStatusVersion == node.statusVersion()) {
+            suspectNode(node, "its connection was closed, and a new one failed");
+          }
+        };
+    if (!Feature.RENEWAL_QUERIES.isEnabled(state.formatVersion())) {
+      suspect.run();
+    } else if (!mayDeferMark(node)) {
+      renewals.confirmFailure(state, node.identity(), suspect);
+    }
+  }
+
+  /** The limit ends the wait if no follower can take over. */
+  private boolean mayDeferMark(NodeInfo node) {
+    return renewals.isReachedByFollower(node.identity())
+        && tick - watchNode(node).roundTripTick <= MAX_SILENCE_TICKS;
   }
 
   void handleTick() {
@@ -215,7 +249,11 @@ final class FailureDetector {
           findFailure(
               observation,
               massSilence ? MAX_SILENCE_TICKS : computeTimeoutTicks(nodes.get(i), latenessTicks));
-      if (reason != null) {
+      if (reason != null
+          && mayDeferMark(nodes.get(i))
+          && findFailure(observation, MAX_SILENCE_TICKS) == null) {
+        observation.deferred = true;
+      } else if (reason != null) {
         suspectNode(nodes.get(i), reason);
       } else if (observation.disconnectCount == 1) {
         network.sendMessage(nodes.get(i).getAddress(), new Heartbeat.Probe());
@@ -233,12 +271,13 @@ final class FailureDetector {
             tick >= watchNode(node).earlyMarkTick
                 && !sharedSilence.isHostPaused(node)
                 && !renewals.isRenewing(node.identity())
+                && !mayDeferMark(node)
                 && (missesReplies.test(node)
                     || earlyMarks.isSilent(node, latenessTicks.applyAsDouble(node)));
     if (Feature.RENEWAL_QUERIES.isEnabled(state.formatVersion())) {
       unsuspectedNodes.stream()
           .filter(this::hasStalledConnection)
-          .forEach(node -> renewals.queryProcess(node.identity()));
+          .forEach(node -> renewals.queryProcess(state, node.identity()));
     }
     for (NodeInfo node : earlyMarks.selectNodes(state, unsuspectedNodes, overdue, tick)) {
       suspectNode(
@@ -376,6 +415,7 @@ final class FailureDetector {
         observation.earlyMarkTick = tick + EVICTION_MEMORY_TICKS;
       }
       observation.suspected = false;
+      observation.deferred = false;
       observation.disconnectCount = 0;
       observation.missedReplyCount = 0;
       observation.heartbeatTick = tick;

@@ -125,6 +125,7 @@ final class HeartbeatServer {
                             processes ->
                                 stateLoop.executeTask(
                                     () -> masterTerm.handleIsolation(processes))));
+                reachSurvey.setDeferredMarks(session.detector::isMarkDeferred);
               }
               session.state = state;
               session.detector.setState(state);

@@ -1,5 +1,6 @@
 package wulan.master.service;
 
+import java.util.function.Predicate;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,7 @@ final class ReachSurvey {
   private final Map<NodeId, Long> answerNanos = new HashMap<>();
   private final Map<NodeAddress, Superiority> superiorities = new HashMap<>();
   private volatile ClusterState state = ClusterState.EMPTY;
+  private Predicate<NodeInfo> markDeferred = _ -> false;
   private long surveyEndNanos;
   private boolean surveying;
 
@@ -59,6 +61,11 @@ final class ReachSurvey {
     this.localId = runtime.getIdentity().id();
     this.raft = raft;
     lane.network().registerHandler(ReachReport.class, this::handleReport);
+  }
+
+  /** Sets {@link FailureDetector#isMarkDeferred} of the current term. */
+  void setDeferredMarks(Predicate<NodeInfo> predicate) {
+    markDeferred = predicate;
   }
 
   /** Takes the latest committed state. Callable from any thread. */
@@ -118,13 +125,16 @@ final class ReachSurvey {
 
   /**
    * The leader counts these as reached, because the links of a congested node stall at random, and
-   * a node that it lastingly fails to reach soon goes offline. Returns 0 if they are the majority,
-   * whose offline marks are delayed.
+   * a node that it lastingly fails to reach soon goes offline or has its mark deferred.
+   * Returns 0 if they are the majority, whose offline marks are delayed.
    */
   private int countSilentOnlineNodes() {
     List<NodeInfo> nodes = state.nodes().values().stream().filter(NodeInfo::online).toList();
-    int count = (int) nodes.stream().filter(node -> !answerNanos.containsKey(node.getId())).count();
-    return 2 * count > nodes.size() ? 0 : count;
+    List<NodeInfo> silentNodes =
+        nodes.stream().filter(node -> !answerNanos.containsKey(node.getId())).toList();
+    return 2 * silentNodes.size() > nodes.size()
+        ? 0
+        : (int) silentNodes.stream().filter(markDeferred.negate()).count();
   }
 
   private void handleReport(NodeIdentity sender, ReachReport report) {

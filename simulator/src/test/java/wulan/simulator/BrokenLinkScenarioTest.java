@@ -1,0 +1,148 @@
+package wulan.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import wulan.runtime.Nanos;
+import wulan.runtime.network.Lane;
+import wulan.runtime.network.NodeAddress;
+import wulan.simulation.SimulatedNetwork;
+import wulan.simulation.Simulation;
+import wulan.simulator.cluster.ClusterShape;
+import wulan.simulator.cluster.SimulatedNode;
+import wulan.state.index.IndexMetadata;
+import wulan.state.settings.Settings;
+
+/** Only the link between two nodes fails. */
+class BrokenLinkScenarioTest {
+  enum LinkFault {
+    DROPPED,
+    DROPPED_FROM_LEADER,
+    DROPPED_TO_LEADER,
+    REFUSED
+  }
+
+  private LeaseFixture fixture;
+
+  @ParameterizedTest
+  @EnumSource(LinkFault.class)
+  void brokenLinkToTheElectedMasterEvictsNoNode(LinkFault fault) {
+    startCluster(3);
+    SteadyLoad load = new SteadyLoad(fixture.checked, fixture.index, fixture.otherNodes, 20);
+    long term = fixture.getState().term();
+
+    breakLink(fixture.network, fault, fixture.getLeader(), fixture.replica);
+    fixture.simulation.runFor(Nanos.ofSeconds(30));
+
+    assertThat(load.getEvictionCount()).as("evictions of running nodes").isZero();
+    assertThat(load.getInSyncRemovalCount()).as("removals from the in-sync set").isZero();
+    assertThat(load.takeMaxWriteMillis()).isLessThan(100);
+    assertThat(fixture.getState().term()).isEqualTo(term + 1);
+  }
+
+  @ParameterizedTest
+  @EnumSource(LinkFault.class)
+  void brokenLinkBetweenTwoOfThreeCombinedNodesEvictsNone(LinkFault fault) {
+    ClusterShape shape = ClusterShape.createShape(3, 1);
+    CheckedCluster checked =
+        new CheckedCluster(
+            new Simulation(1),
+            new ClusterShape(
+                3, 3, true, 1, shape.replication(), shape.storeModel(), shape.entriesPerSnapshot()));
+    List<SimulatedNode> nodes = checked.cluster.listDataNodes();
+    List<IndexMetadata> indices = new ArrayList<>();
+    checked.supervisor.superviseNodes();
+    checked.waitUntilGreen(_ -> true);
+    checked.admin.createIndex(
+        nodes.getFirst().getProcess(),
+        checked.admin.describeIndex("listings", 6, 1, Settings.EMPTY),
+        indices::add);
+    checked.waitUntilGreen(_ -> true);
+    checked.simulation.runFor(Nanos.ofSeconds(2));
+    SteadyLoad load = new SteadyLoad(checked, indices.getFirst(), nodes, 20);
+    SimulatedNode leader = checked.cluster.findLeader().node();
+
+    breakLink(
+        checked.simulation.getNetwork(),
+        fault,
+        leader,
+        leader == nodes.getFirst() ? nodes.getLast() : nodes.getFirst());
+    checked.simulation.runFor(Nanos.ofSeconds(30));
+
+    assertThat(load.getEvictionCount()).as("evictions of running nodes").isZero();
+    assertThat(load.getInSyncRemovalCount()).as("removals from the in-sync set").isZero();
+    assertThat(load.takeMaxWriteMillis()).isLessThan(1200);
+  }
+
+  @Test
+  void nodeThatFailsDuringTheDeferralFailsOver() {
+    startCluster(3);
+    fixture.separateNodes(List.of(fixture.getLeader()), List.of(fixture.primary));
+    fixture.simulation.runFor(Nanos.ofSeconds(2));
+
+    fixture.stopNode(fixture.primary);
+
+    assertThat(fixture.awaitSeqNo(fixture.startWrite(fixture.replica), Nanos.ofMillis(1200)))
+        .isOne();
+    fixture.verifyGuarantees();
+  }
+
+  @Test
+  void repairedLinkDelaysNoLaterFailover() {
+    startCluster(3);
+    fixture.separateNodes(List.of(fixture.getLeader()), List.of(fixture.primary));
+    fixture.simulation.runFor(Nanos.ofSeconds(3));
+    fixture.network.healPartitions();
+    fixture.simulation.runFor(Nanos.ofSeconds(2));
+
+    fixture.stopNode(fixture.primary);
+
+    assertThat(fixture.awaitSeqNo(fixture.startWrite(fixture.replica), Nanos.ofMillis(1200)))
+        .isOne();
+  }
+
+  @Test
+  void deferralEndsIfNoFollowerReachesMoreNodes() {
+    startCluster(5);
+    fixture.separateNodes(List.of(fixture.getLeader()), List.of(fixture.primary));
+    fixture.separateNodes(fixture.listFollowers().subList(0, 1), fixture.otherNodes.subList(0, 1));
+    fixture.separateNodes(fixture.listFollowers().subList(1, 2), fixture.otherNodes.subList(1, 2));
+
+    fixture.simulation.runFor(Nanos.ofSeconds(11));
+
+    assertThat(fixture.getNodeInfo(fixture.primary).online()).isFalse();
+    fixture.verifyGuarantees();
+  }
+
+  private void startCluster(int dataNodeCount) {
+    fixture = new LeaseFixture(1, dataNodeCount);
+    fixture.startCluster(dataNodeCount);
+    fixture.simulation.runFor(Nanos.ofSeconds(2));
+  }
+
+  private static void breakLink(
+      SimulatedNetwork network, LinkFault fault, SimulatedNode leader, SimulatedNode node) {
+    List<NodeAddress> ends = List.of(leader.getAddress(), node.getAddress());
+    switch (fault) {
+      case DROPPED -> network.partitionNetwork(ends.subList(0, 1), ends.subList(1, 2));
+      case DROPPED_FROM_LEADER -> network.blockOneWay(ends.getFirst(), ends.getLast());
+      case DROPPED_TO_LEADER -> network.blockOneWay(ends.getLast(), ends.getFirst());
+      case REFUSED ->
+          network.addFilter(
+              (source, destination, _) -> {
+                if (!ends.contains(source) || !ends.contains(destination)) {
+                  return true;
+                }
+                for (Lane.Kind lane : Lane.Kind.values()) {
+                  network.resetConnection(source, destination, lane);
+                  network.resetConnection(destination, source, lane);
+                }
+                return false;
+              });
+    }
+  }
+}
