@@ -139,6 +139,10 @@ public final class NodeServices {
           .rpc()
           .setRelayCandidates(new RelayCandidates(view, dependencies.localNode.getId()));
     }
+    runtime
+        .getLane(Lane.Kind.RECOVERY)
+        .rpc()
+        .setFallbackRelayCandidates(new RelayCandidates(view, dependencies.localNode.getId()));
     view.addListener(new PeerRegistrar(runtime.getLane(Lane.Kind.DATA).network()));
     WalMarkStore.registerHandlers(runtime, view);
     WalMarkReader.startReading(runtime, view, masterClient);

@@ -1,5 +1,6 @@
 package wulan.simulation;
 
+import wulan.runtime.network.RelayedChannel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -43,6 +44,21 @@ class RpcTest {
 
   @TypeId(60072)
   record Content(byte[] bytes) implements Message {}
+
+  @TypeId(60077)
+  record Upload(byte[] bytes) implements Request<Content> {}
+
+  sealed interface StreamPart extends Message {
+    int streamId();
+
+    byte[] bytes();
+  }
+
+  @TypeId(60075)
+  record Data(int streamId, byte[] bytes) implements StreamPart {}
+
+  @TypeId(60076)
+  record Receipt(int streamId, byte[] bytes) implements StreamPart {}
 
   private static final long TIMEOUT_NANOS = Nanos.ofSeconds(60);
 
@@ -192,9 +208,6 @@ class RpcTest {
 
   /** A primary removes a replica that has been silent for 2.8 s. */
   @Test
-  @ExpectedToFail(
-      value = "A small message waits for every earlier transfer of its route.",
-      withExceptions = AssertionError.class)
   void smallMessageDoesNotWaitForLargeTransfersThroughARelay() {
     separateCallerAndCallee(FormatVersions.getLatest());
     simulation.getNetwork().addDelayRule((_, _, _) -> Nanos.ofMillis(5));
@@ -212,7 +225,70 @@ class RpcTest {
                           Callback.createCallback(_ -> {}, _ -> {})));
     }
 
-    assertThat(Nanos.toMillis(sendPings(1))).isLessThan(2800);
+    assertThat(Nanos.toMillis(sendPings(10))).isLessThan(100);
+  }
+
+  @Test
+  void largeCallsThroughARelayAreHandledOnceAfterManySmallOnes() {
+    separateCallerAndCallee(FormatVersions.getLatest());
+    simulation.getNetwork().setConditions(new SimulatedNetwork.Conditions(Nanos.ofMillis(5), 0, 0.2, 0));
+    AtomicInteger handledCount = new AtomicInteger();
+    callee
+        .getLane(Lane.Kind.DATA)
+        .rpc()
+        .registerHandler(
+            Upload.class, (_, _, reply) -> reply.onSuccess(new Content(new byte[handledCount.incrementAndGet()])));
+    List<String> outcomes = new ArrayList<>();
+    Lane lane = caller.getLane(Lane.Kind.DATA);
+    for (int i = 0; i < 4; i++) {
+      lane.scheduler()
+          .executeTask(
+              () ->
+                  lane.rpc()
+                      .callNode(
+                          getAddress(callee),
+                          new Upload(new byte[20 << 20]),
+                          TIMEOUT_NANOS,
+                          Callback.createCallback(
+                              _ -> outcomes.add("answered"),
+                              failure -> outcomes.add(failure.getFailure().type()))));
+    }
+
+    for (int i = 0; i < 100; i++) {
+      assertThat(sendPing(0)).isEqualTo("answered");
+    }
+    assertThat(outcomes).as("the large calls after 100 small ones").hasSizeLessThan(4);
+    simulation.runFor(TIMEOUT_NANOS);
+
+    assertThat(outcomes).hasSize(4).containsOnly("answered");
+    assertThat(handledCount).hasValue(4);
+  }
+
+  @Test
+  void relayedChannelKeepsOnlyTheOrderOfEachStream() {
+    separateCallerAndCallee(FormatVersions.getLatest());
+    List<Integer> receivedLengths = new ArrayList<>();
+    createChannel(callee).registerHandler((_, part) -> receivedLengths.add(part.bytes().length));
+    RelayedChannel<StreamPart> channel = createChannel(caller);
+
+    caller
+        .getLane(Lane.Kind.DATA)
+        .scheduler()
+        .executeTask(
+            () -> {
+              channel.sendMessage(getAddress(callee), new Data(1, new byte[4 << 20]));
+              channel.sendMessage(getAddress(callee), new Data(1, new byte[1]));
+              channel.sendMessage(getAddress(callee), new Data(1, new byte[2 << 20]));
+              channel.sendMessage(getAddress(callee), new Data(2, new byte[2]));
+              channel.sendMessage(getAddress(callee), new Data(2, new byte[1 << 20]));
+            });
+    simulation.runFor(Nanos.ofSeconds(1));
+
+    assertThat(receivedLengths).containsExactly(2, 4 << 20, 1, 1 << 20, 2 << 20);
+  }
+
+  private static RelayedChannel<StreamPart> createChannel(NodeRuntime node) {
+    return node.getLane(Lane.Kind.DATA).rpc().createChannel(StreamPart.class, Receipt.class, StreamPart::streamId);
   }
 
   @Test

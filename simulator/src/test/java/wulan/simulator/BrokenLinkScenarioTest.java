@@ -1,5 +1,9 @@
 package wulan.simulator;
 
+import wulan.state.shard.ShardCopy;
+import wulan.state.index.IndexSettings;
+import wulan.api.document.WriteOptions;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -116,6 +120,37 @@ class BrokenLinkScenarioTest {
 
     assertThat(fixture.getNodeInfo(fixture.primary).online()).isFalse();
     fixture.verifyGuarantees();
+  }
+
+  @Test
+  void rebuildEndsDespiteABrokenLinkToItsTarget() {
+    startCluster(4);
+    for (int batchIndex = 0; batchIndex < 11; batchIndex++) {
+      String prefix = batchIndex + "-";
+      fixture.checked.documents.indexDocuments(
+          fixture.primary.getProcess(),
+          fixture.index,
+          IntStream.range(0, 1000).mapToObj(number -> prefix + number).toList(),
+          WriteOptions.DEFAULT);
+      fixture.checked.waitUntilAnswered();
+    }
+    List<ShardCopy> earlierCopies = fixture.getRouting().copies();
+    fixture.checked.admin.updateIndexSetting(
+        fixture.primary.getProcess(), fixture.index.uuid(), IndexSettings.REPLICA_COUNT.key(), 2);
+    fixture.simulation.runUntil(
+        () -> fixture.getRouting().copies().size() == 3, Nanos.ofSeconds(10));
+    List<ShardCopy> addedCopies = new ArrayList<>(fixture.getRouting().copies());
+    addedCopies.removeAll(earlierCopies);
+    SimulatedNode target =
+        fixture.cluster.getNode(
+            fixture.getState().getNode(addedCopies.getFirst().nodeId()).getAddress());
+
+    fixture.separateNodes(List.of(fixture.primary), List.of(target));
+    fixture.simulation.runFor(Nanos.ofSeconds(90));
+
+    assertThat(fixture.getRouting().listActiveCopies(fixture.getState()))
+        .as("active copies")
+        .hasSize(3);
   }
 
   private void startCluster(int dataNodeCount) {

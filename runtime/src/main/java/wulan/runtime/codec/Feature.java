@@ -64,6 +64,9 @@ public enum Feature {
 
   /** The state names the stalled components of each node. */
   STALL_REPORTS(5),
+
+  /** A large call through a relay is announced, so that small calls can overtake it. */
+  CALL_RESERVATIONS(5),
   ;
 
   private final int firstVersion;

@@ -1,5 +1,6 @@
 package wulan.runtime.network;
 
+import wulan.runtime.codec.Feature;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -57,6 +58,7 @@ public final class RelayRouter {
   private final ProbeBudget budget = new ProbeBudget();
 
   private Supplier<List<NodeAddress>> candidateSupplier = List::of;
+  private boolean relaysOnlyBrokenLinks;
 
   /** The other online nodes, in the latest tick that had a suspect. */
   private List<NodeAddress> candidates = List.of();
@@ -101,7 +103,7 @@ public final class RelayRouter {
       }
     }
     if (message instanceof RelayTransfers.TransferMessage part) {
-      // Probes and their replies are queued behind a transfer, so its progress verifies the relay.
+      // Probes and their replies can be queued behind a transfer, so its progress verifies the relay.
       recordAnswer(origin.address(), relay);
       EncodedMessage assembled = transfers.handleMessage(origin, relay, part);
       if (assembled != null) {
@@ -112,8 +114,9 @@ public final class RelayRouter {
     }
   }
 
-  void setCandidateSupplier(Supplier<List<NodeAddress>> supplier) {
+  void setCandidateSupplier(Supplier<List<NodeAddress>> supplier, boolean onlyBrokenLinks) {
     candidateSupplier = supplier;
+    relaysOnlyBrokenLinks = onlyBrokenLinks;
   }
 
   boolean hasSuspects() {
@@ -127,7 +130,7 @@ public final class RelayRouter {
       return null;
     }
     route.recordUse();
-    return route.getActiveRelay();
+    return relaysOnlyBrokenLinks && !route.isDirectLinkBroken() ? null : route.getActiveRelay();
   }
 
   boolean isDirectLinkBroken(NodeAddress destination) {
@@ -140,13 +143,32 @@ public final class RelayRouter {
     transfers.awaitSent(destination, () -> network.awaitWritable(destination, action));
   }
 
-  /** {@code relay} is null for the direct link. */
+  /** Sends a message of {@link Rpc}. {@code relay} is null for the direct link. */
   void sendMessage(NodeAddress destination, @Nullable NodeAddress relay, Message message) {
     if (relay == null) {
       network.sendMessage(destination, message);
-    } else {
-      transfers.sendMessage(destination, relay, message);
+      return;
     }
+    boolean callsOvertake = Feature.CALL_RESERVATIONS.isEnabled(network.getFormatVersion());
+    // A probe and its answer overtake nothing that they could report as lost.
+    RelayTransfers.Order order =
+        switch (message) {
+          case Rpc.Call _ -> new RelayTransfers.Order(Rpc.Call.class, callsOvertake);
+          case Rpc.Reply _, Rpc.UsageReport _ -> new RelayTransfers.Order(Rpc.Reply.class, true);
+          case Rpc.ProbeReply _ -> new RelayTransfers.Order(Rpc.Reply.class, false);
+          default -> new RelayTransfers.Order(Rpc.Call.class, false);
+        };
+    boolean queued = transfers.sendMessage(destination, relay, message, order);
+    if (queued && callsOvertake && message instanceof Rpc.Call call) {
+      transfers.sendMessage(destination, relay, new Rpc.Reservation(call.callId()), order);
+    } else if (message instanceof Rpc.Reply(_, ByteChunk chunk, _)) {
+      chunk.releaseBuffer(); // The transfer has a copy.
+    }
+  }
+
+  /** Sends {@code message} through {@code relay}, after those with an equal {@code queueKey}. */
+  void relayMessage(NodeAddress destination, NodeAddress relay, Message message, Object queueKey) {
+    transfers.sendMessage(destination, relay, message, new RelayTransfers.Order(queueKey, false));
   }
 
   /**

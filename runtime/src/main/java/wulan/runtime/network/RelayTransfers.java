@@ -1,5 +1,6 @@
 package wulan.runtime.network;
 
+import java.util.SequencedMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -21,14 +22,17 @@ import wulan.runtime.task.Scheduler;
 
 /**
  * Sends messages through relays, a large one as a <em>transfer</em> of fragments. The destination
- * acknowledges each fragment before the next is sent, so a relay holds {@link #FRAGMENT_BYTES} of a
- * transfer, whatever its size. Later messages of the same route wait for the transfer, as they
- * would on a connection. Same loop as the network.
+ * acknowledges each fragment, so a relay holds {@link #WINDOW_BYTES} of a transfer, whatever its
+ * size. A route runs one transfer at a time, and takes them from its queues in turn. A small
+ * message waits only for the queue that its {@link Order} names. Same loop as the network.
  */
 final class RelayTransfers {
   private static final int FRAGMENT_BYTES = 256 << 10;
 
-  /** Beyond this many bytes in the queue of a route, further messages are dropped. */
+  /** The unacknowledged part of a transfer. A relay drops messages once it has queued 1 MiB. */
+  private static final int WINDOW_BYTES = 3 * FRAGMENT_BYTES;
+
+  /** Beyond this many bytes in the queues of a route, further messages are dropped. */
   private static final long MAX_QUEUED_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
   /** A larger transfer is dropped by its destination, as a frame of that size is. */
@@ -56,11 +60,17 @@ final class RelayTransfers {
   record FragmentAck(long receiverBootId, long transferId, int nextOffset)
       implements TransferMessage {}
 
+  /**
+   * The messages with an equal {@code queueKey} keep their order, except for a small one that
+   * {@code mayOvertake}.
+   */
+  record Order(Object queueKey, boolean mayOvertake) {}
+
   private record Route(NodeAddress peer, NodeAddress relay) {}
 
-  /** The queue of a route. Its first message is the running transfer. */
+  /** The queues of a route. Each starts with a large message, and the first one is being sent. */
   private static final class Outbox {
-    final Deque<EncodedMessage> messages = new ArrayDeque<>();
+    final SequencedMap<Object, Deque<EncodedMessage>> queues = new LinkedHashMap<>();
 
     /** What runs when a message leaves the queue. */
     final IdentityHashMap<EncodedMessage, List<Runnable>> listenersByMessage =
@@ -68,8 +78,12 @@ final class RelayTransfers {
 
     long queuedBytes;
     long transferId;
-    int offset;
-    int sendCount;
+    int acknowledgedOffset;
+    int sentOffset;
+
+    /** How often the fragment at {@link #acknowledgedOffset} has timed out. */
+    int timeoutCount;
+
     Cancellable resendTimer = () -> {};
   }
 
@@ -102,45 +116,53 @@ final class RelayTransfers {
     MessageTypes.registerTypes(TransferMessage.class);
   }
 
-  /** Delivery is best-effort. Throws a 400 if the format version cannot encode {@code message}. */
-  void sendMessage(NodeAddress destination, NodeAddress relay, Message message) {
+  /**
+   * Returns whether later messages can overtake {@code message}. Delivery is best-effort. Throws a
+   * 400 if the format version cannot encode the message.
+   */
+  boolean sendMessage(NodeAddress destination, NodeAddress relay, Message message, Order order) {
     Route route = new Route(destination, relay);
     EncodedMessage encoded = encodeMessage(message);
-    Outbox outbox = outboxes.get(route);
-    if (outbox == null) {
-      outbox = new Outbox();
-      outbox.messages.add(encoded);
-      outbox.queuedBytes = encoded.getEncodedSize();
-      outboxes.put(route, outbox);
-      sendQueuedMessages(route, outbox);
-    } else if (outbox.queuedBytes <= MAX_QUEUED_BYTES) {
-      outbox.messages.add(encoded);
-      outbox.queuedBytes += encoded.getEncodedSize();
+    Outbox running = outboxes.get(route);
+    if (!isLarge(encoded)
+        && (running == null || order.mayOvertake || !running.queues.containsKey(order.queueKey))) {
+      sendToRelay(route, encoded);
+      return false;
+    } else if (running != null && running.queuedBytes > MAX_QUEUED_BYTES) {
+      return false;
     }
+    Outbox outbox = outboxes.computeIfAbsent(route, _ -> new Outbox());
+    outbox.queues.computeIfAbsent(order.queueKey, _ -> new ArrayDeque<>()).add(encoded);
+    outbox.queuedBytes += encoded.getEncodedSize();
+    if (running == null) {
+      startTransfer(route, outbox);
+    }
+    return true;
   }
 
   /**
    * Runs {@code action} once the messages that are now queued for {@code destination} have left.
    */
   void awaitSent(NodeAddress destination, Runnable action) {
-    List<Outbox> queues =
-        outboxes.entrySet().stream()
-            .filter(entry -> entry.getKey().peer.equals(destination))
-            .map(Map.Entry::getValue)
-            .toList();
-    AtomicInteger pendingCount = new AtomicInteger(queues.size() + 1);
+    AtomicInteger pendingCount = new AtomicInteger(1);
     Runnable countDown =
         () -> {
           if (pendingCount.decrementAndGet() == 0) {
             action.run();
           }
         };
-    for (Outbox outbox : queues) {
-      outbox
-          .listenersByMessage
-          .computeIfAbsent(outbox.messages.getLast(), _ -> new ArrayList<>(1))
-          .add(countDown);
-    }
+    outboxes.forEach(
+        (route, outbox) -> {
+          if (route.peer.equals(destination)) {
+            for (Deque<EncodedMessage> queue : outbox.queues.values()) {
+              pendingCount.incrementAndGet();
+              outbox
+                  .listenersByMessage
+                  .computeIfAbsent(queue.getLast(), _ -> new ArrayList<>(1))
+                  .add(countDown);
+            }
+          }
+        });
     countDown.run();
   }
 
@@ -157,23 +179,38 @@ final class RelayTransfers {
     };
   }
 
-  /** Sends the small messages at the head of {@code outbox}, and starts the next transfer. */
-  private void sendQueuedMessages(Route route, Outbox outbox) {
-    while (!outbox.messages.isEmpty()) {
-      if (outbox.messages.getFirst().getEncodedSize() > FRAGMENT_BYTES) {
-        outbox.transferId = nextTransferId++;
-        outbox.offset = 0;
-        outbox.sendCount = 0;
-        sendFragment(route, outbox);
-        return;
-      }
-      sendToRelay(route, removeFirstMessage(outbox));
-    }
-    outboxes.remove(route);
+  private static boolean isLarge(EncodedMessage message) {
+    return message.getEncodedSize() > FRAGMENT_BYTES;
   }
 
-  private EncodedMessage removeFirstMessage(Outbox outbox) {
-    EncodedMessage message = outbox.messages.removeFirst();
+  private void startTransfer(Route route, Outbox outbox) {
+    outbox.transferId = nextTransferId++;
+    outbox.acknowledgedOffset = 0;
+    outbox.sentOffset = 0;
+    outbox.timeoutCount = 0;
+    sendFragments(route, outbox);
+  }
+
+  /** Sends the small messages that have waited for the transfer, and starts the next queue's. */
+  private void endTransfer(Route route, Outbox outbox) {
+    Map.Entry<Object, Deque<EncodedMessage>> entry = outbox.queues.pollFirstEntry();
+    Deque<EncodedMessage> queue = entry.getValue();
+    removeFirstMessage(outbox, queue);
+    while (!queue.isEmpty() && !isLarge(queue.getFirst())) {
+      sendToRelay(route, removeFirstMessage(outbox, queue));
+    }
+    if (!queue.isEmpty()) {
+      outbox.queues.putLast(entry.getKey(), queue);
+    }
+    if (outbox.queues.isEmpty()) {
+      outboxes.remove(route);
+    } else {
+      startTransfer(route, outbox);
+    }
+  }
+
+  private EncodedMessage removeFirstMessage(Outbox outbox, Deque<EncodedMessage> queue) {
+    EncodedMessage message = queue.removeFirst();
     outbox.queuedBytes -= message.getEncodedSize();
     List<Runnable> listeners = outbox.listenersByMessage.remove(message);
     if (listeners != null) {
@@ -182,20 +219,33 @@ final class RelayTransfers {
     return message;
   }
 
-  /** Sends the fragment at the offset of {@code outbox}, or ends its transfer. */
-  private void sendFragment(Route route, Outbox outbox) {
-    EncodedMessage message = outbox.messages.getFirst();
+  /**
+   * Fills the window of the running transfer, or ends it. The first fragment goes alone, because
+   * the destination ends a transfer of which a later one arrives first.
+   */
+  private void sendFragments(Route route, Outbox outbox) {
+    EncodedMessage message = outbox.queues.firstEntry().getValue().getFirst();
     int totalLength = message.getEncodedSize();
-    if (outbox.offset >= totalLength || outbox.sendCount++ == MAX_SEND_COUNT) {
-      removeFirstMessage(outbox);
-      sendQueuedMessages(route, outbox);
+    if (outbox.acknowledgedOffset >= totalLength || outbox.timeoutCount == MAX_SEND_COUNT) {
+      endTransfer(route, outbox);
       return;
     }
-    byte[] bytes =
-        message.copyBytes(outbox.offset, Math.min(FRAGMENT_BYTES, totalLength - outbox.offset));
-    sendToRelay(
-        route, encodeMessage(new Fragment(outbox.transferId, totalLength, outbox.offset, bytes)));
-    outbox.resendTimer = scheduler.scheduleTask(RESEND_NANOS, () -> sendFragment(route, outbox));
+    int windowBytes = outbox.acknowledgedOffset == 0 ? FRAGMENT_BYTES : WINDOW_BYTES;
+    while (outbox.sentOffset < totalLength
+        && outbox.sentOffset - outbox.acknowledgedOffset < windowBytes) {
+      int offset = outbox.sentOffset;
+      byte[] bytes = message.copyBytes(offset, Math.min(FRAGMENT_BYTES, totalLength - offset));
+      sendToRelay(route, encodeMessage(new Fragment(outbox.transferId, totalLength, offset, bytes)));
+      outbox.sentOffset += bytes.length;
+    }
+    outbox.resendTimer =
+        scheduler.scheduleTask(
+            RESEND_NANOS,
+            () -> {
+              outbox.timeoutCount++;
+              outbox.sentOffset = outbox.acknowledgedOffset;
+              sendFragments(route, outbox);
+            });
   }
 
   private void handleAck(Route route, FragmentAck ack) {
@@ -203,11 +253,12 @@ final class RelayTransfers {
     if (outbox != null
         && ack.receiverBootId == bootId
         && ack.transferId == outbox.transferId
-        && ack.nextOffset > outbox.offset) {
+        && ack.nextOffset > outbox.acknowledgedOffset) {
       outbox.resendTimer.cancelTask();
-      outbox.offset = ack.nextOffset;
-      outbox.sendCount = 0;
-      sendFragment(route, outbox);
+      outbox.acknowledgedOffset = ack.nextOffset;
+      outbox.sentOffset = Math.max(outbox.sentOffset, ack.nextOffset);
+      outbox.timeoutCount = 0;
+      sendFragments(route, outbox);
     }
   }
 

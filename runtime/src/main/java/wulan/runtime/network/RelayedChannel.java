@@ -1,5 +1,6 @@
 package wulan.runtime.network;
 
+import java.util.function.Function;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -16,6 +17,7 @@ public final class RelayedChannel<M extends Message> {
   private final RelayRouter router;
   private final Class<M> type;
   private final Class<? extends M> responseType;
+  private final Function<M, Object> getStreamKey;
 
   /** By peer, the relay of its latest request. A peer whose request was direct has no entry. */
   private final Map<NodeAddress, NodeAddress> responseRelays = new HashMap<>();
@@ -23,7 +25,8 @@ public final class RelayedChannel<M extends Message> {
   private BiConsumer<NodeIdentity, M> handler = (_, _) -> {};
 
   RelayedChannel(
-      Network network, RelayRouter router, Class<M> type, Class<? extends M> responseType) {
+      Network network, RelayRouter router, Class<M> type, Class<? extends M> responseType, Function<M, Object> getStreamKey) {
+    this.getStreamKey = getStreamKey;
     this.network = network;
     this.router = router;
     this.type = type;
@@ -43,7 +46,11 @@ public final class RelayedChannel<M extends Message> {
     } else {
       relay = router.selectRelay(destination);
     }
-    router.sendMessage(destination, relay, message);
+    if (relay == null) {
+      network.sendMessage(destination, message);
+    } else {
+      router.relayMessage(destination, relay, message, getStreamKey.apply(message));
+    }
   }
 
   /** As {@link Network#isWritable}, for the first hop of a request to {@code destination}. */

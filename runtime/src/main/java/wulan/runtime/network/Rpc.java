@@ -1,5 +1,6 @@
 package wulan.runtime.network;
 
+import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -113,6 +114,11 @@ public final class Rpc {
 
   @TypeId(163)
   record Abort(long callId) implements Message {}
+
+  /** Announces a large call through a relay, which any number of later calls can overtake. */
+  @TypeId(177)
+  @Since(5)
+  record Reservation(long callId) implements Message {}
 
   @TypeId(176)
   @Since(5)
@@ -293,6 +299,7 @@ public final class Rpc {
             Probe.class,
             ProbeReply.class,
             Abort.class,
+            Reservation.class,
             UsageReport.class)) {
       network.registerHandler(type, (sender, message) -> handleMessage(sender, null, message));
     }
@@ -301,16 +308,24 @@ public final class Rpc {
 
   /** Sets the other nodes that may relay calls. Without any, calls take only direct connections. */
   public void setRelayCandidates(Supplier<List<NodeAddress>> supplier) {
-    router.setCandidateSupplier(supplier);
+    router.setCandidateSupplier(supplier, false);
+  }
+
+  /**
+   * As {@link #setRelayCandidates}, but calls stay on a link that only stalls. That suits large
+   * transfers, which stall their own link, and are much slower through a relay.
+   */
+  public void setFallbackRelayCandidates(Supplier<List<NodeAddress>> supplier) {
+    router.setCandidateSupplier(supplier, true);
   }
 
   /**
    * Creates the channel for the messages of {@code type}, of which those of {@code responseType}
-   * answer the others.
+   * answer the others. At a relay, a message waits only for those with an equal stream key.
    */
   public <M extends Message> RelayedChannel<M> createChannel(
-      Class<M> type, Class<? extends M> responseType) {
-    RelayedChannel<M> channel = new RelayedChannel<>(network, router, type, responseType);
+      Class<M> type, Class<? extends M> responseType, Function<M, Object> getStreamKey) {
+    RelayedChannel<M> channel = new RelayedChannel<>(network, router, type, responseType, getStreamKey);
     channels.add(channel);
     return channel;
   }
@@ -427,6 +442,7 @@ public final class Rpc {
                     DISCONNECTED,
                     "the request to " + sender.address() + " or its response was lost"));
       }
+      case Reservation(long callId) -> repeatedCalls.reserveCall(sender.bootId(), callId);
       case Abort(long callId) -> {
         HandledCall call = handledCalls.get(callId);
         if (call != null) {
