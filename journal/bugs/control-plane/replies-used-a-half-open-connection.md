@@ -6,4 +6,6 @@
 
 **Fix.** A later accepted connection replaces an earlier accepted one for sending. The earlier one still receives until it is closed or idle.
 
-**Test.** `TransportTest.repliesOnTheNewConnectionOfAPeerWhoseEarlierOneIsHalfOpen`.
+Closing the earlier one reports no disconnect, because that would fail the calls on the new one too. A probe finds each lost call after 0.5 s.
+
+**Tests.** `TransportTest.repliesOnTheNewConnectionOfAPeerWhoseEarlierOneIsHalfOpen` and `failsACallThatWasLostOnAReplacedConnection`.

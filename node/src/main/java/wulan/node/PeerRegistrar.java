@@ -1,5 +1,7 @@
 package wulan.node;
 
+import wulan.runtime.network.NodeAddress;
+import wulan.runtime.NodeId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.network.Network;
@@ -8,7 +10,7 @@ import wulan.state.ClusterView;
 import wulan.state.StateChange;
 import wulan.state.node.NodeInfo;
 
-/** Registers each online node of the cluster state with {@code network}. */
+/** Keeps the nodes of the cluster state registered with {@code network}. */
 final class PeerRegistrar implements ClusterView.Listener {
   private final Network network;
   private boolean initialized;
@@ -23,13 +25,30 @@ final class PeerRegistrar implements ClusterView.Listener {
     if (changes == null || !initialized) {
       initialized = true;
       current.nodes().values().forEach(this::registerNode);
+      previous.nodes().keySet().forEach(id -> unregisterFormerAddress(previous, current, id));
       return;
     }
     for (StateChange change : changes) {
       if (change instanceof StateChange.PutNode(NodeInfo node)) {
         registerNode(node);
+        unregisterFormerAddress(previous, current, node.getId());
+      } else if (change instanceof StateChange.RemoveNode(NodeId nodeId)) {
+        unregisterFormerAddress(previous, current, nodeId);
       }
     }
+  }
+
+  private void unregisterFormerAddress(ClusterState previous, ClusterState current, NodeId nodeId) {
+    NodeInfo former = previous.getNode(nodeId);
+    if (former != null
+        && !hasAddress(current.getNode(nodeId), former.getAddress())
+        && current.nodes().values().stream().noneMatch(node -> hasAddress(node, former.getAddress()))) {
+      network.unregisterAddress(former.getAddress());
+    }
+  }
+
+  private static boolean hasAddress(@Nullable NodeInfo node, NodeAddress address) {
+    return node != null && node.getAddress().equals(address);
   }
 
   private void registerNode(NodeInfo node) {

@@ -1,5 +1,7 @@
 package wulan.transport;
 
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -82,6 +84,9 @@ final class Connection extends ByteToMessageDecoder {
    */
   private boolean awaitsIdentity;
 
+  /** What the destination has resolved to, or null. */
+  private @Nullable SocketAddress resolvedAddress;
+
   private boolean flushScheduled;
   private boolean oldVersionRefused;
   private int idleSweepCount;
@@ -97,6 +102,10 @@ final class Connection extends ByteToMessageDecoder {
     byte[] identity = IDENTITY_CODEC.encodeValue(network.identity);
     pending.writeFixedInt(identity.length);
     pending.writeRawBytes(identity, 0, identity.length);
+  }
+
+  void setResolvedAddress(SocketAddress newAddress) {
+    resolvedAddress = newAddress;
   }
 
   void activateChannel(Channel connectedChannel) {
@@ -221,6 +230,9 @@ final class Connection extends ByteToMessageDecoder {
     network.removeOpenConnection(this);
     notifyIfDrained();
     if (address != null) {
+      if (awaitsIdentity && resolvedAddress != null) {
+        network.resolver.recordFailure(address, resolvedAddress);
+      }
       network.removeConnection(address, this);
     }
     if (channel != null) {
@@ -298,6 +310,9 @@ final class Connection extends ByteToMessageDecoder {
     network.registerPeer(identity);
     if (address == null && !closed) {
       address = identity.address();
+      if (requireNonNull(channel).remoteAddress() instanceof InetSocketAddress source) {
+        network.resolver.addCandidate(address, source.getAddress());
+      }
       network.adoptConnection(this, identity);
     } else if (awaitsIdentity) {
       checkDestination(requireNonNull(address), identity.address());

@@ -68,6 +68,11 @@ public final class CrossLoopNetwork implements Network {
   }
 
   @Override
+  public void unregisterAddress(NodeAddress address) {
+    network.unregisterAddress(address);
+  }
+
+  @Override
   public int getFormatVersion() {
     return network.getFormatVersion();
   }

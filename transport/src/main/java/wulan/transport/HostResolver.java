@@ -1,5 +1,8 @@
 package wulan.transport;
 
+import wulan.runtime.Nanos;
+import java.util.HashMap;
+import java.net.InetAddress;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
@@ -18,11 +21,12 @@ import wulan.runtime.network.NodeAddress;
 /**
  * Looks up the host names of a node's peers, for all lanes. It keeps the last result for each, and
  * returns that while lookups fail or block. Such a result can be outdated, so a {@link Connection}
- * checks which node it has reached. Thread-safe.
+ * checks which node it has reached. If it fails, the IP address from which the peer has last
+ * connected is tried next. Thread-safe.
  */
 final class HostResolver {
   /** How long a connection waits for a lookup if an earlier one has succeeded. */
-  private static final long LOOKUP_TIMEOUT_MILLIS = 250;
+  private static final long LOOKUP_TIMEOUT_NANOS = Nanos.ofMillis(250);
 
   private static final int PREFETCH_THREAD_COUNT = 4;
 
@@ -37,7 +41,12 @@ final class HostResolver {
   private final class Entry {
     private final NodeAddress address;
     private @Nullable SocketAddress lastResult;
+
+    /** Not preferred to {@link #lastResult}, because address translation can make it wrong. */
+    private @Nullable SocketAddress alternative;
+
     private @Nullable CompletableFuture<SocketAddress> runningLookup;
+    private long lookupStartNanos;
     private boolean declared;
 
     /** The process at this address for which a prefetch is queued or has succeeded. */
@@ -52,13 +61,37 @@ final class HostResolver {
       if (runningLookup == null) {
         CompletableFuture<SocketAddress> lookup = new CompletableFuture<>();
         THREADS.newThread(() -> finishLookup(lookup, sockets.resolveAddress(address))).start();
-        runningLookup =
-            lastResult == null
-                ? lookup
-                : lookup.completeOnTimeout(
-                    lastResult, LOOKUP_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+        runningLookup = lookup;
+        lookupStartNanos = System.nanoTime();
       }
-      return runningLookup;
+      return lastResult == null
+          ? runningLookup
+          : runningLookup
+              .copy()
+              .completeOnTimeout(
+                  lastResult,
+                  lookupStartNanos + LOOKUP_TIMEOUT_NANOS - System.nanoTime(),
+                  TimeUnit.NANOSECONDS);
+    }
+
+    synchronized void addCandidate(InetAddress ipAddress) {
+      SocketAddress candidate = new InetSocketAddress(ipAddress, address.port());
+      if (lastResult == null) {
+        lastResult = candidate;
+      } else if (!candidate.equals(lastResult)) {
+        alternative = candidate;
+      }
+    }
+
+    synchronized void recordFailure(SocketAddress failed) {
+      if (alternative != null && failed.equals(lastResult)) {
+        lastResult = alternative;
+        alternative = failed;
+      }
+    }
+
+    synchronized @Nullable InetAddress findIpAddress() {
+      return lastResult instanceof InetSocketAddress inet ? inet.getAddress() : null;
     }
 
     private void finishLookup(CompletableFuture<SocketAddress> lookup, SocketAddress result) {
@@ -116,7 +149,7 @@ final class HostResolver {
         && NetUtil.createByteArrayFromIpAddressString(address.host()) == null;
   }
 
-  /** The result is unresolved only if no lookup of {@code address} has ever succeeded. */
+  /** The result is unresolved only if no IP address of {@code address} has ever been known. */
   CompletableFuture<SocketAddress> resolveAddress(NodeAddress address) {
     return needsLookup(address)
         ? entries.computeIfAbsent(address, Entry::new).startLookup()
@@ -128,6 +161,38 @@ final class HostResolver {
     if (needsLookup(peer.address())) {
       entries.computeIfAbsent(peer.address(), Entry::new).startPrefetch(peer);
     }
+  }
+
+  /** Forgets {@code address}, which no node declares any longer. */
+  void unregisterAddress(NodeAddress address) {
+    entries.remove(address);
+  }
+
+  /** Adds {@code ipAddress} as a result for {@code address} while lookups fail or block. */
+  void addCandidate(NodeAddress address, InetAddress ipAddress) {
+    if (needsLookup(address)) {
+      entries.computeIfAbsent(address, Entry::new).addCandidate(ipAddress);
+    }
+  }
+
+  /** Records that the result {@code failed} has not led to the node at {@code address}. */
+  void recordFailure(NodeAddress address, SocketAddress failed) {
+    Entry entry = entries.get(address);
+    if (entry != null) {
+      entry.recordFailure(failed);
+    }
+  }
+
+  Map<NodeAddress, InetAddress> listIpAddresses() {
+    Map<NodeAddress, InetAddress> ipAddresses = new HashMap<>();
+    entries.forEach(
+        (address, entry) -> {
+          InetAddress ipAddress = entry.findIpAddress();
+          if (ipAddress != null) {
+            ipAddresses.put(address, ipAddress);
+          }
+        });
+    return ipAddresses;
   }
 
   /** Returns whether a node has declared {@code address} as its own, so that it is no alias. */

@@ -156,6 +156,12 @@ public final class LaneNetwork implements Network {
     resolver.registerPeer(peer);
   }
 
+  /** Thread-safe. */
+  @Override
+  public void unregisterAddress(NodeAddress address) {
+    resolver.unregisterAddress(address);
+  }
+
   @Override
   public int getFormatVersion() {
     return format.getVersion();
@@ -281,6 +287,7 @@ public final class LaneNetwork implements Network {
       connection.close();
       return;
     }
+    connection.setResolvedAddress(address);
     ChannelFuture connecting =
         sockets
             .createBootstrap(scheduler.getLoop())

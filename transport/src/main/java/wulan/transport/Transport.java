@@ -1,5 +1,6 @@
 package wulan.transport;
 
+import java.net.InetAddress;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.Channel;
@@ -35,6 +36,7 @@ public final class Transport {
 
   private final Map<Lane.Kind, LaneNetwork> networks = new EnumMap<>(Lane.Kind.class);
   private final Sockets sockets;
+  private final HostResolver resolver;
 
   public Transport(
       NodeIdentity identity,
@@ -53,7 +55,7 @@ public final class Transport {
       Sockets sockets,
       long idleTimeoutNanos) {
     this.sockets = sockets;
-    HostResolver resolver = new HostResolver(sockets);
+    resolver = new HostResolver(sockets);
     for (Lane.Kind kind : Lane.Kind.values()) {
       networks.put(
           kind,
@@ -71,6 +73,16 @@ public final class Transport {
 
   public LaneNetwork getNetwork(Lane.Kind kind) {
     return requireNonNull(networks.get(kind));
+  }
+
+  /** Returns the IP address that each host name has while lookups fail. Thread-safe. */
+  public Map<NodeAddress, InetAddress> listIpAddresses() {
+    return resolver.listIpAddresses();
+  }
+
+  /** Takes the result of {@link #listIpAddresses} of an earlier process. */
+  public void restoreIpAddresses(Map<NodeAddress, InetAddress> ipAddresses) {
+    ipAddresses.forEach(resolver::addCandidate);
   }
 
   /** Starts to accept connections. The port closes with the control lane's loop. */

@@ -547,6 +547,29 @@ class TransportTest {
     assertThat(receiver.get(30, TimeUnit.SECONDS)).isEqualTo("later");
   }
 
+  /** A disconnect would also fail the calls on the new connection, so a probe finds the loss. */
+  @Test
+  void failsACallThatWasLostOnAReplacedConnection() throws Exception {
+    Node caller = startNode(findFreeAddress());
+    NodeIdentity identity = new NodeIdentity(new NodeId(1), 1, findFreeAddress());
+    Node earlier = startNode(identity, findFreeAddress(), Lane.Kind.DATA);
+    Node later = startNode(identity, findFreeAddress(), Lane.Kind.DATA);
+    Echo echo = new Echo("a", new byte[0]);
+    sendEcho(earlier, caller.address, echo).join();
+    CompletableFuture<Unit> released = new CompletableFuture<>();
+    earlier.data.executeTask(released::join);
+
+    try {
+      CompletableFuture<Echo> lost = sendEcho(caller, identity.address(), echo);
+      runOnLoop(caller, () -> {});
+      runOnLoop(later, () -> later.network.sendMessage(caller.address, new Notice()));
+
+      assertThatThrownBy(lost::join).hasMessageContaining(Rpc.DISCONNECTED);
+    } finally {
+      released.complete(Unit.INSTANCE);
+    }
+  }
+
   /** Resolves {@code node.test} to the port of a node, or not at all while that is null. */
   private static final class NameServer extends Sockets {
     static final NodeAddress NAME = new NodeAddress("node.test", 1);
@@ -621,13 +644,13 @@ class TransportTest {
 
     nameServer.target = null;
 
-    waitUntilNameAnswers(caller);
+    waitUntilAddressAnswers(caller, NameServer.NAME);
   }
 
   /** Repeats the call, because the resolver stores an answer after the name server has given it. */
-  private static void waitUntilNameAnswers(Node caller) throws InterruptedException {
+  private static void waitUntilAddressAnswers(Node caller, NodeAddress address) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + TIMEOUT_NANOS;
-    while (sendEcho(caller, NameServer.NAME, new Echo("a", new byte[0]))
+    while (sendEcho(caller, address, new Echo("a", new byte[0]))
         .handle((_, failure) -> failure != null)
         .join()) {
       assertThat(deadlineNanos - System.nanoTime()).as("time left for a response").isPositive();
@@ -649,7 +672,7 @@ class TransportTest {
         .hasMessageContaining(Rpc.DISCONNECTED);
 
     nameServer.target = startNamedNode(lane).address;
-    waitUntilNameAnswers(caller);
+    waitUntilAddressAnswers(caller, NameServer.NAME);
   }
 
   @Test
@@ -664,6 +687,54 @@ class TransportTest {
 
     waitUntilIdle(caller);
     assertThat(disconnectedAddresses).isEmpty();
+  }
+
+  @Test
+  void usesANameAsAnAliasOnceNoNodeDeclaresIt() throws Exception {
+    NameServer nameServer = new NameServer();
+    sockets = nameServer;
+    Node caller = startNode(findFreeAddress());
+    nameServer.target = startNode(findFreeAddress()).address;
+    caller.network.registerPeer(NAMED_IDENTITY);
+
+    caller.network.unregisterAddress(NameServer.NAME);
+
+    assertThat(sendEcho(caller, NameServer.NAME, new Echo("a", new byte[0])).join().text())
+        .isEqualTo("a");
+  }
+
+  /** The control lane replies on a connection of its own. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void findsAPeerThatHasMovedWhileLookupsFail(boolean lookupsBlock) throws Exception {
+    NodeAddress boundAddress = findFreeAddress();
+    NodeAddress name = new NodeAddress("moved.test", boundAddress.port());
+    CompletableFuture<Unit> released = new CompletableFuture<>();
+    sockets =
+        new Sockets(null) {
+          @Override
+          public SocketAddress resolveAddress(NodeAddress address) {
+            if (!address.equals(name)) {
+              return super.resolveAddress(address);
+            } else if (lookupsBlock) {
+              released.join();
+            }
+            return InetSocketAddress.createUnresolved(name.host(), name.port());
+          }
+        };
+    Node callee = startNode(findFreeAddress(), Lane.Kind.CONTROL);
+    callee.network.resolver.addCandidate(name, InetAddress.ofLiteral("127.0.0.2"));
+    Node moved =
+        startNode(new NodeIdentity(new NodeId(1), 1, name), boundAddress, Lane.Kind.CONTROL);
+
+    try {
+      waitUntilAddressAnswers(moved, callee.address);
+    } finally {
+      released.complete(Unit.INSTANCE);
+    }
+
+    assertThat(callee.network.resolver.listIpAddresses())
+        .containsEntry(name, InetAddress.ofLiteral("127.0.0.1"));
   }
 
   @TypeId(60079)

@@ -43,6 +43,9 @@ public interface Network {
    */
   default void registerPeer(NodeIdentity peer) {}
 
+  /** Announces that no node of the cluster has {@code address}, so it can become an alias. */
+  default void unregisterAddress(NodeAddress address) {}
+
   /** Returns the format version in which this node encodes messages. */
   int getFormatVersion();
 

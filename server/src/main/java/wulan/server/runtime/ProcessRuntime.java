@@ -58,6 +58,11 @@ public final class ProcessRuntime implements NodeRuntime {
 
   private static final int IDLE_THREAD_SECONDS = 60;
 
+  /** Two of the tasks can block on the disk, and must not delay the checks for stalls. */
+  private static final int MAINTENANCE_THREAD_COUNT = 3;
+
+  private static final Duration HOSTS_STORE_INTERVAL = Duration.ofSeconds(2);
+
   /** The client loop ticks just after the timer of a batch, and the data loop between two such. */
   private static final double CLIENT_TICK_PHASE = 0.05;
 
@@ -78,7 +83,7 @@ public final class ProcessRuntime implements NodeRuntime {
   private final LoopWatchdog watchdog;
   private final StallMonitor stallMonitor = new StallMonitor();
   private final ScheduledExecutorService maintenance =
-      Executors.newScheduledThreadPool(2, new DefaultThreadFactory("maintenance", true));
+      Executors.newScheduledThreadPool(MAINTENANCE_THREAD_COUNT, new DefaultThreadFactory("maintenance", true));
 
   /** Only a master gives its state lane a thread of its own, because only there is it busy. */
   public ProcessRuntime(
@@ -109,6 +114,10 @@ public final class ProcessRuntime implements NodeRuntime {
             () -> ThreadPriorities.lowerPriority(ThreadPriorities.RECOVERY_NICE_INCREMENT));
     transport =
         new Transport(identity, dataDirectory.format(), this::getScheduler, security, sockets);
+    KnownHostsFile knownHosts = new KnownHostsFile(dataDirectory.disk());
+    transport.restoreIpAddresses(knownHosts.readAddresses());
+    scheduleMaintenance(
+        HOSTS_STORE_INTERVAL, () -> knownHosts.storeAddresses(transport.listIpAddresses()));
     schedulers.forEach(
         (kind, scheduler) ->
             lanes.put(
