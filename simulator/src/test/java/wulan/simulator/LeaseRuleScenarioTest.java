@@ -1,5 +1,6 @@
 package wulan.simulator;
 
+import wulan.simulator.fault.MessageKinds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -89,6 +90,7 @@ class LeaseRuleScenarioTest {
     startCluster(2, 2);
     fixture.blockPublications(List.of(replica));
     fixture.separateNodes(List.of(replica), List.of(fixture.getLeader()));
+    fixture.addFilter((_, _, message) -> !MessageKinds.reportsRenewal(message));
     awaitAcknowledgedMark(replica);
 
     fixture.assertReplicaGetsNoLease();

@@ -69,8 +69,9 @@ class FailureDetectionTest {
   }
 
   @Test
-  void nodeThatCannotHearTheMasterIsMarkedOffline() {
-    cluster.network.blockOneWay(cluster.awaitLeader().getAddress(), target.getAddress());
+  void nodeThatCannotHearAnyMasterIsMarkedOffline() {
+    cluster.masters.forEach(
+        master -> cluster.network.blockOneWay(master.getAddress(), target.getAddress()));
     assertThat(runUntilOffline()).isLessThan(3500);
   }
 

@@ -201,7 +201,7 @@ final class FailureDetector {
         Observation observation = watchNode(node);
         if (++observation.disconnectCount == 1) {
           network.sendMessage(address, new Heartbeat.Probe());
-        } else if (!observation.suspected) {
+        } else if (observation.disconnectCount == 2) {
           handleRefusedConnection(node, observation);
         }
       }
@@ -218,7 +218,7 @@ final class FailureDetector {
         };
     if (!Feature.RENEWAL_QUERIES.isEnabled(state.formatVersion())) {
       suspect.run();
-    } else if (!mayDeferMark(node)) {
+    } else if (!observation.suspected) {
       renewals.confirmFailure(state, node.identity(), suspect);
     }
   }
@@ -257,6 +257,8 @@ final class FailureDetector {
         suspectNode(nodes.get(i), reason);
       } else if (observation.disconnectCount == 1) {
         network.sendMessage(nodes.get(i).getAddress(), new Heartbeat.Probe());
+      } else if (observation.disconnectCount > 1 && !mayDeferMark(nodes.get(i))) {
+        handleRefusedConnection(nodes.get(i), observation);
       }
       if (tick - observation.heartbeatTick <= OVERDUE_TICKS && !observation.suspected) {
         observation.latenessTicks *= LATENESS_DECAY_PER_TICK;

@@ -1,5 +1,6 @@
 package wulan.simulator.fault;
 
+import wulan.master.protocol.RenewalQuery;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -40,6 +41,11 @@ public final class MessageKinds {
     return message instanceof Publication
         || (message instanceof Rpc.Reply reply
             && reply.result() instanceof Publication.RelayFetch.Response);
+  }
+
+  /** Returns whether {@code message} is an answer that delays the offline mark of a silent node. */
+  public static boolean reportsRenewal(Message message) {
+    return message instanceof Rpc.Reply reply && reply.result() instanceof RenewalQuery.Response;
   }
 
   void recordMessage(Message message) {
