@@ -26,6 +26,9 @@ final class LinkProbe {
   private static final int PEER_COUNT = 2;
   private static final long PING_TIMEOUT_NANOS = Nanos.ofSeconds(3);
 
+  /** A lossy link has recovered once all paths have been on time for this many samples. */
+  private static final int LOSS_GAP_SAMPLE_COUNT = 7;
+
   /** The latest round-trip times of one path. */
   private static final class Window {
     private static final int MAX_SAMPLE_COUNT = 20;
@@ -88,6 +91,8 @@ final class LinkProbe {
    */
   private boolean late;
 
+  private long thresholdNanos;
+
   LinkProbe(NodeRuntime runtime) {
     lane = runtime.getLane(Lane.Kind.CONTROL);
     identity = runtime.getIdentity();
@@ -104,14 +109,27 @@ final class LinkProbe {
     if (peerWindows.size() < PEER_COUNT) {
       return delays[0];
     }
+    long[] maxima = windows.stream().mapToLong(Window::getMaxNanos).sorted().toArray();
+    long delayNanos = isLossy(windows) ? maxima[1] : delays[1];
     // Random losses seldom recur on all paths at once, so one sample suffices on the best path.
-    long commonNanos = windows.stream().mapToLong(Window::getMaxNanos).min().orElseThrow();
-    return late ? delays[1] : Math.min(delays[1], commonNanos);
+    return late ? delayNanos : Math.min(delayNanos, maxima[0]);
+  }
+
+  /**
+   * Returns whether delays have been repeated, and continue on some path. Each path alone often has
+   * a long gap between its losses, which would end the lateness.
+   */
+  private boolean isLossy(List<Window> windows) {
+    long repeatingCount =
+        windows.stream().filter(window -> window.countRunsAbove(thresholdNanos) > 1).count();
+    return repeatingCount >= (late ? 1 : 2)
+        && windows.stream()
+            .anyMatch(window -> window.computeMaxNanos(0, LOSS_GAP_SAMPLE_COUNT) > thresholdNanos);
   }
 
   void recordHeartbeat(long roundTripNanos, ClusterState state) {
     heartbeatWindow.addSample(roundTripNanos);
-    long thresholdNanos = ClusterSettings.SLOW_NODE_THRESHOLD.getValue(state);
+    thresholdNanos = ClusterSettings.SLOW_NODE_THRESHOLD.getValue(state);
     late = thresholdNanos >= 0 && getDelayNanos() >= thresholdNanos;
     List<NodeIdentity> peers =
         late || (thresholdNanos >= 0 && heartbeatWindow.getMaxNanos() >= thresholdNanos)

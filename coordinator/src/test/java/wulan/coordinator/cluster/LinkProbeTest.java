@@ -25,6 +25,30 @@ class LinkProbeTest {
     assertThat(master.getState().nodes().values()).noneMatch(NodeInfo::slow);
   }
 
+  /** A mark takes 15 s of lateness. */
+  @Test
+  void linkThatLosesATwentiethOfItsPacketsIsMarked() {
+    long totalMillis = 0;
+    int seedCount = 10;
+    for (int seed = 1; seed <= seedCount; seed++) {
+      ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(seed, 1, 4);
+      ControlPlaneCluster.Node lossy = cluster.dataNodes.getLast();
+      cluster.runSeconds(10);
+      cluster.network.addDelayRule(
+          (source, destination, _) ->
+              source.equals(lossy.getAddress()) != destination.equals(lossy.getAddress())
+                      && cluster.simulation.getRandom().nextInt(20) == 0
+                  ? Nanos.ofMillis(210)
+                  : 0);
+      long startNanos = cluster.simulation.getNanos();
+      cluster.simulation.runUntil(
+          () -> lossy.getState().getNode(lossy.getId()).slow(), Nanos.ofSeconds(600));
+      totalMillis += Nanos.toMillis(cluster.simulation.getNanos() - startNanos);
+    }
+
+    assertThat(totalMillis / seedCount).as("mean virtual time to the mark").isLessThan(75_000);
+  }
+
   @Test
   void lateLinkStaysLateWhileOneOfItsThreePathsIsOnTime() {
     ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(1, 1, 4);
