@@ -16,9 +16,9 @@ Health is then yellow, and the master marks the node slow at once. A master's st
 | Fail only the copy | Rejected. The shards of a node share pools and batches, so one blocked store soon stops the others. |
 | Mark the node offline | Rejected. One read that never returns would make its unreplicated shards red for good. |
 
-**Cost.** Each call on a store file inserts and removes one map entry. NANOS A read or write that takes 5 s now moves the node's primaries, and starts the rebuild of its copies.
+**Cost.** Each call on a store file inserts and removes one map entry. That added 0.07 to 0.24 µs to a cached read of 1.3 µs. A read or write that takes 5 s now moves the node's primaries, and starts the rebuild of its copies.
 With the tester's script, gets succeed again after 6.9 s.
 
-**Left.** A deadlock or an endless loop in a pool is not detected, and neither is a blocked rename, deletion or directory listing.
+**Left.** A deadlock or an endless loop in a pool is not detected, and neither is a blocked deletion or directory listing.
 
 **Tests.** `StalledComponentScenarioTest`, `StallMonitorTest`.

@@ -1,10 +1,10 @@
 package wulan.node;
 
-import wulan.runtime.network.NodeAddress;
-import wulan.runtime.NodeId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.NodeId;
 import wulan.runtime.network.Network;
+import wulan.runtime.network.NodeAddress;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
 import wulan.state.StateChange;
@@ -42,7 +42,8 @@ final class PeerRegistrar implements ClusterView.Listener {
     NodeInfo former = previous.getNode(nodeId);
     if (former != null
         && !hasAddress(current.getNode(nodeId), former.getAddress())
-        && current.nodes().values().stream().noneMatch(node -> hasAddress(node, former.getAddress()))) {
+        && current.nodes().values().stream()
+            .noneMatch(node -> hasAddress(node, former.getAddress()))) {
       network.unregisterAddress(former.getAddress());
     }
   }

@@ -6,8 +6,8 @@ import java.util.function.Supplier;
 import wulan.runtime.Callback;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
-import wulan.runtime.codec.Feature;
 import wulan.runtime.ShardId;
+import wulan.runtime.codec.Feature;
 import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
@@ -59,7 +59,9 @@ final class ProblemReporter {
         new NodeProblems(
             cannotVote.getAsBoolean(),
             node.replaying() ? node.problems().damagedShards() : damagedShards.get(),
-            Feature.STALL_REPORTS.isEnabled(state.formatVersion()) ? runtime.listStalledComponents() : List.of());
+            Feature.STALL_REPORTS.isEnabled(state.formatVersion())
+                ? runtime.listStalledComponents()
+                : List.of());
     if (!problems.equals(node.problems())) {
       requestInFlight = true;
       masterClient.submitRequest(

@@ -108,7 +108,12 @@ public final class ReplicationContext {
     this.scheduler = runtime.getLane(Lane.Kind.DATA).scheduler();
     this.dataLane = runtime.getLane(Lane.Kind.DATA);
     this.streamChannel =
-        dataLane.rpc().createChannel(StreamMessage.class, StreamMessage.ToPrimary.class, message -> message.header().shardId());
+        dataLane
+            .rpc()
+            .createChannel(
+                StreamMessage.class,
+                StreamMessage.ToPrimary.class,
+                message -> message.header().shardId());
     this.recoveryLane = runtime.getLane(Lane.Kind.RECOVERY);
     this.clusterView = clusterView;
     this.masterClient = masterClient;

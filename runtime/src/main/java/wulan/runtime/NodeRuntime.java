@@ -1,7 +1,7 @@
 package wulan.runtime;
 
-import java.util.List;
 import java.io.UncheckedIOException;
+import java.util.List;
 import wulan.runtime.budget.BackgroundBudget;
 import wulan.runtime.disk.Disk;
 import wulan.runtime.disk.NodeFormat;

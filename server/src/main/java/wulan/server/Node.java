@@ -1,6 +1,5 @@
 package wulan.server;
 
-import wulan.server.runtime.StallMonitor;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoopGroup;
 import java.io.Closeable;
@@ -26,6 +25,7 @@ import wulan.server.runtime.DataDirectory;
 import wulan.server.runtime.DirectoryStamp;
 import wulan.server.runtime.HeapMonitor;
 import wulan.server.runtime.ProcessRuntime;
+import wulan.server.runtime.StallMonitor;
 import wulan.server.security.HandshakeExecutors;
 import wulan.server.security.NodeCredentials;
 import wulan.server.security.SecurityDirectory;
@@ -144,7 +144,10 @@ public final class Node implements Closeable {
     runtime.startLoops();
     if (httpThreadCount > 0) {
       httpLoops.forEach(
-          loop -> runtime.getStallMonitor().watchLoop("http loop", loop, () -> 0, StallMonitor.LONG_STALL_TIMEOUT));
+          loop ->
+              runtime
+                  .getStallMonitor()
+                  .watchLoop("http loop", loop, () -> 0, StallMonitor.LONG_STALL_TIMEOUT));
     }
     awaitBinding(transportBinding, options.getTransportBindAddress());
     awaitBinding(httpBinding, options.getHttpBindAddress());

@@ -1,13 +1,12 @@
 package wulan.simulation;
 
-import wulan.runtime.disk.FileCalls;
-import java.util.ArrayList;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -19,6 +18,7 @@ import wulan.runtime.NodeRuntime;
 import wulan.runtime.WulanException;
 import wulan.runtime.budget.BackgroundBudget;
 import wulan.runtime.disk.Disk;
+import wulan.runtime.disk.FileCalls;
 import wulan.runtime.disk.NodeFormat;
 import wulan.runtime.memory.MemoryBudgets;
 import wulan.runtime.network.Lane;

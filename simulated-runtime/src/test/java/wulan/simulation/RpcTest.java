@@ -1,6 +1,5 @@
 package wulan.simulation;
 
-import wulan.runtime.network.RelayedChannel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -13,7 +12,6 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
@@ -27,6 +25,7 @@ import wulan.runtime.network.Lane;
 import wulan.runtime.network.Message;
 import wulan.runtime.network.NodeAddress;
 import wulan.runtime.network.RelayRouter;
+import wulan.runtime.network.RelayedChannel;
 import wulan.runtime.network.Request;
 import wulan.runtime.network.Rpc;
 
@@ -231,13 +230,17 @@ class RpcTest {
   @Test
   void largeCallsThroughARelayAreHandledOnceAfterManySmallOnes() {
     separateCallerAndCallee(FormatVersions.getLatest());
-    simulation.getNetwork().setConditions(new SimulatedNetwork.Conditions(Nanos.ofMillis(5), 0, 0.2, 0));
+    simulation
+        .getNetwork()
+        .setConditions(new SimulatedNetwork.Conditions(Nanos.ofMillis(5), 0, 0.2, 0));
     AtomicInteger handledCount = new AtomicInteger();
     callee
         .getLane(Lane.Kind.DATA)
         .rpc()
         .registerHandler(
-            Upload.class, (_, _, reply) -> reply.onSuccess(new Content(new byte[handledCount.incrementAndGet()])));
+            Upload.class,
+            (_, _, reply) ->
+                reply.onSuccess(new Content(new byte[handledCount.incrementAndGet()])));
     List<String> outcomes = new ArrayList<>();
     Lane lane = caller.getLane(Lane.Kind.DATA);
     for (int i = 0; i < 4; i++) {
@@ -288,7 +291,9 @@ class RpcTest {
   }
 
   private static RelayedChannel<StreamPart> createChannel(NodeRuntime node) {
-    return node.getLane(Lane.Kind.DATA).rpc().createChannel(StreamPart.class, Receipt.class, StreamPart::streamId);
+    return node.getLane(Lane.Kind.DATA)
+        .rpc()
+        .createChannel(StreamPart.class, Receipt.class, StreamPart::streamId);
   }
 
   @Test

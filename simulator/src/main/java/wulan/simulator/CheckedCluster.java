@@ -270,7 +270,7 @@ final class CheckedCluster {
         ShardId shardId = new ShardId(index.metadata().uuid(), number);
         ShardCopy primary = routing.findActivePrimary(state);
         if (primary != null
-            && !cluster.listProcesses().isEmpty()
+            && cluster.listMasters().stream().anyMatch(master -> master.findProcess() != null)
             && routing.retainedFiles().stream().anyMatch(RetainedFiles::awaitsOperator)) {
           checkCondition(
               routing.getHistoryStartTerm() > 0

@@ -2,17 +2,10 @@ package wulan.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import wulan.api.document.WriteOptions;
 import wulan.runtime.Nanos;
-import wulan.runtime.ShardId;
-import wulan.simulator.cluster.SimulatedNode;
-import wulan.state.index.IndexSettings;
-import wulan.state.shard.ShardCopy;
 
 /** Faults of one link or component that stop more than they should. */
 class AvailabilityKnownIssuesTest {

@@ -1,16 +1,14 @@
 package wulan.simulator;
 
-import wulan.state.shard.ShardCopy;
-import wulan.state.index.IndexSettings;
-import wulan.api.document.WriteOptions;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import wulan.api.document.WriteOptions;
 import wulan.runtime.Nanos;
 import wulan.runtime.network.Lane;
 import wulan.runtime.network.NodeAddress;
@@ -19,7 +17,9 @@ import wulan.simulation.Simulation;
 import wulan.simulator.cluster.ClusterShape;
 import wulan.simulator.cluster.SimulatedNode;
 import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexSettings;
 import wulan.state.settings.Settings;
+import wulan.state.shard.ShardCopy;
 
 /** Only the link between two nodes fails. */
 class BrokenLinkScenarioTest {
@@ -56,7 +56,13 @@ class BrokenLinkScenarioTest {
         new CheckedCluster(
             new Simulation(1),
             new ClusterShape(
-                3, 3, true, 1, shape.replication(), shape.storeModel(), shape.entriesPerSnapshot()));
+                3,
+                3,
+                true,
+                1,
+                shape.replication(),
+                shape.storeModel(),
+                shape.entriesPerSnapshot()));
     List<SimulatedNode> nodes = checked.cluster.listDataNodes();
     List<IndexMetadata> indices = new ArrayList<>();
     checked.supervisor.superviseNodes();

@@ -1,6 +1,5 @@
 package wulan.simulator;
 
-import wulan.simulator.fault.MessageKinds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -18,6 +17,7 @@ import wulan.runtime.codec.FormatVersions;
 import wulan.simulation.SimulatedDisk;
 import wulan.simulation.Simulation;
 import wulan.simulator.cluster.SimulatedNode;
+import wulan.simulator.fault.MessageKinds;
 import wulan.state.index.IndexSettings;
 import wulan.state.lease.Grantor;
 import wulan.state.lease.GrantorGroup;

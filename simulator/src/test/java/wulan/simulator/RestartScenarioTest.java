@@ -161,7 +161,8 @@ class RestartScenarioTest {
             .getNetwork()
             .addFilter(
                 (source, _, message) ->
-                    !(source.equals(evicted.getAddress()) && (message instanceof Heartbeat || MessageKinds.reportsRenewal(message))));
+                    !(source.equals(evicted.getAddress())
+                        && (message instanceof Heartbeat || MessageKinds.reportsRenewal(message))));
     simulation.runUntil(() -> !getState().getNode(evictedId).online(), Nanos.ofSeconds(3));
     simulation.runFor(Nanos.ofMillis(200));
 

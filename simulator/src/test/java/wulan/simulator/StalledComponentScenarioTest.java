@@ -1,16 +1,13 @@
 package wulan.simulator;
 
-import org.junit.jupiter.params.provider.EnumSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import wulan.api.write.WriteResult;
 import wulan.runtime.Nanos;
@@ -124,7 +121,9 @@ class StalledComponentScenarioTest {
         .flatMap(
             role ->
                 Stream.of(Lane.Kind.CONTROL, Lane.Kind.STATE, Lane.Kind.DATA, Lane.Kind.SEARCH)
-                    .filter(lane -> lane != Lane.Kind.STATE || role == Role.LEADER || role == Role.FOLLOWER)
+                    .filter(
+                        lane ->
+                            lane != Lane.Kind.STATE || role == Role.LEADER || role == Role.FOLLOWER)
                     .map(lane -> Arguments.of(role, lane)));
   }
 

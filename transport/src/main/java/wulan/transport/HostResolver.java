@@ -1,11 +1,10 @@
 package wulan.transport;
 
-import wulan.runtime.Nanos;
-import java.util.HashMap;
-import java.net.InetAddress;
 import io.netty.util.NetUtil;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -15,6 +14,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.Nanos;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.network.NodeAddress;
 

@@ -1,11 +1,11 @@
 package wulan.transport;
 
-import java.net.InetAddress;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
+import java.net.InetAddress;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.Function;

@@ -648,7 +648,8 @@ class TransportTest {
   }
 
   /** Repeats the call, because the resolver stores an answer after the name server has given it. */
-  private static void waitUntilAddressAnswers(Node caller, NodeAddress address) throws InterruptedException {
+  private static void waitUntilAddressAnswers(Node caller, NodeAddress address)
+      throws InterruptedException {
     long deadlineNanos = System.nanoTime() + TIMEOUT_NANOS;
     while (sendEcho(caller, address, new Echo("a", new byte[0]))
         .handle((_, failure) -> failure != null)

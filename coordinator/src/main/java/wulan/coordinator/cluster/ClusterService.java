@@ -108,7 +108,8 @@ public final class ClusterService {
    */
   public void startService(
       long logId, Supplier<NodeReport> reportSupplier, BooleanSupplier hasOpeningCopy) {
-    DelayMonitor monitor = new DelayMonitor(runtime, masterEligible, view, reportSupplier, hasOpeningCopy);
+    DelayMonitor monitor =
+        new DelayMonitor(runtime, masterEligible, view, reportSupplier, hasOpeningCopy);
     delayNanos = monitor::getDelayNanos;
     try {
       membership.recordBoot(logId, monitor.createReport().walPosition(), dataNode);

@@ -1,6 +1,5 @@
 package wulan.coordinator.cluster;
 
-import wulan.runtime.task.LoopStallCounter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -10,6 +9,7 @@ import wulan.master.protocol.Heartbeat;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.network.Lane;
+import wulan.runtime.task.LoopStallCounter;
 import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
@@ -93,7 +93,8 @@ final class DelayMonitor {
         Math.max(report.oldestPendingSyncNanos(), latest.pendingProbeNanos()),
         report.diskUsage(),
         Math.max(getDelayNanos(), linkProbe.getDelayNanos()),
-        loopStalls.stream().mapToInt(LoopStallCounter::getStalledTickCount).max().orElse(0) * Heartbeat.INTERVAL_NANOS,
+        loopStalls.stream().mapToInt(LoopStallCounter::getStalledTickCount).max().orElse(0)
+            * Heartbeat.INTERVAL_NANOS,
         Stream.concat(silentReplicas.stream(), isolationProbe.listUnreachablePeers().stream())
             .distinct()
             .toList(),

@@ -55,11 +55,12 @@ final class LeaseService {
     lane.network().registerHandler(LeaseRequest.class, this::handleRequest);
     lane.network().registerHandler(LeaseReply.class, this::handleReply);
     for (Lane queryLane : List.of(lane, runtime.getLane(Lane.Kind.STATE))) {
-    queryLane
-        .rpc()
-        .registerHandler(
-            RenewalQuery.class,
-            (_, _, reply) -> reply.onSuccess(new RenewalQuery.Response(view.getRenewalAgeNanos())));
+      queryLane
+          .rpc()
+          .registerHandler(
+              RenewalQuery.class,
+              (_, _, reply) ->
+                  reply.onSuccess(new RenewalQuery.Response(view.getRenewalAgeNanos())));
     }
   }
 

@@ -160,7 +160,10 @@ final class FailureDetector {
     }
     Observation observation = observations.computeIfAbsent(sender, _ -> new Observation());
     long latenessTicks = tick - observation.heartbeatTick - HEARTBEAT_TICKS - 1;
-    if (observation.heard && !observation.suspected && !observation.deferred && latenessTicks < MAX_SILENCE_TICKS) {
+    if (observation.heard
+        && !observation.suspected
+        && !observation.deferred
+        && latenessTicks < MAX_SILENCE_TICKS) {
       observation.latenessTicks = Math.max(observation.latenessTicks, (double) latenessTicks);
     }
     long replyLatenessTicks =

@@ -1,6 +1,5 @@
 package wulan.master.service;
 
-import wulan.runtime.task.LoopStallCounter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +15,7 @@ import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.network.Lane;
 import wulan.runtime.network.NodeAddress;
+import wulan.runtime.task.LoopStallCounter;
 import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
 import wulan.state.StateLineage;

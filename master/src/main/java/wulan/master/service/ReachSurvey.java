@@ -1,9 +1,9 @@
 package wulan.master.service;
 
-import java.util.function.Predicate;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.consensus.RaftNode;
@@ -125,8 +125,8 @@ final class ReachSurvey {
 
   /**
    * The leader counts these as reached, because the links of a congested node stall at random, and
-   * a node that it lastingly fails to reach soon goes offline or has its mark deferred.
-   * Returns 0 if they are the majority, whose offline marks are delayed.
+   * a node that it lastingly fails to reach soon goes offline or has its mark deferred. Returns 0
+   * if they are the majority, whose offline marks are delayed.
    */
   private int countSilentOnlineNodes() {
     List<NodeInfo> nodes = state.nodes().values().stream().filter(NodeInfo::online).toList();

@@ -1,7 +1,5 @@
 package wulan.master.service;
 
-import java.util.function.Predicate;
-import java.util.function.Function;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -9,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -156,7 +156,10 @@ final class SlowNodeDetector implements MasterComponent {
               Math.clamp(
                   record.lateNanos + (hostLate ? elapsedNanos : -elapsedNanos), 0, HOST_MARK_NANOS);
           for (NodeInfo node : hostNodes) {
-            boolean late = hostLate || getDelayNanos(node) >= thresholdNanos || (node.online() && node.problems().isStalled());
+            boolean late =
+                hostLate
+                    || getDelayNanos(node) >= thresholdNanos
+                    || (node.online() && node.problems().isStalled());
             recordLateness(builder, node, late ? elapsedNanos : -elapsedNanos);
           }
         });

@@ -209,14 +209,16 @@ public record AdminContext(
 
   /**
    * Returns the health of the whole cluster, given that of all its indices. It is red without a
-   * master, since no failover is possible, and at best yellow while a master cannot vote or a node is stalled.
+   * master, since no failover is possible, and at best yellow while a master cannot vote or a node
+   * is stalled.
    */
   public Health qualifyClusterHealth(ClusterState state, Health health) {
     Health qualified = qualifyHealth(health);
     if (!hasMaster()) {
       return qualified.addHealth(Health.UNAVAILABLE);
     }
-    return ClusterWarnings.listMissingVoters(state).isEmpty() && ClusterWarnings.listStalledNodes(state).isEmpty()
+    return ClusterWarnings.listMissingVoters(state).isEmpty()
+            && ClusterWarnings.listStalledNodes(state).isEmpty()
         ? qualified
         : qualified.addHealth(Health.DEGRADED);
   }

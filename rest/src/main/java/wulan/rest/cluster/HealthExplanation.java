@@ -29,7 +29,8 @@ record HealthExplanation(AdminContext context, ClusterState state, List<IndexSta
     ClusterWarnings.listMissingVoters(state)
         .forEach(name -> json.withArrayProperty("missing_voters").add(name));
     for (NodeInfo node : ClusterWarnings.listStalledNodes(state)) {
-      ObjectNode entry = json.withArrayProperty("stalled_nodes").addObject().put("node", node.name());
+      ObjectNode entry =
+          json.withArrayProperty("stalled_nodes").addObject().put("node", node.name());
       node.problems().stalledComponents().forEach(entry.putArray("components")::add);
     }
     for (NodeInfo node : Nodes.listOnlineNodes(state)) {

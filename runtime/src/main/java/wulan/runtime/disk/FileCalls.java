@@ -16,7 +16,7 @@ public final class FileCalls {
   public enum Kind {
     READ("store reads", 5),
     WRITE("store writes", 5),
-    /** A sync can have much to write. */
+    /** A sync can have much to write, and a rename can cause one. */
     SYNC("store syncs", 30),
     /** The threads of file copies have a low priority. */
     COPY("file copies", 30);

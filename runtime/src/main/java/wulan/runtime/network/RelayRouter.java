@@ -1,6 +1,5 @@
 package wulan.runtime.network;
 
-import wulan.runtime.codec.Feature;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.EncodedMessage;
+import wulan.runtime.codec.Feature;
 import wulan.runtime.codec.TypeId;
 import wulan.runtime.task.Scheduler;
 
@@ -103,7 +103,8 @@ public final class RelayRouter {
       }
     }
     if (message instanceof RelayTransfers.TransferMessage part) {
-      // Probes and their replies can be queued behind a transfer, so its progress verifies the relay.
+      // Probes and their replies can be queued behind a transfer, so its progress verifies the
+      // relay.
       recordAnswer(origin.address(), relay);
       EncodedMessage assembled = transfers.handleMessage(origin, relay, part);
       if (assembled != null) {

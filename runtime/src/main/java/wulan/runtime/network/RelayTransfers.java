@@ -1,6 +1,5 @@
 package wulan.runtime.network;
 
-import java.util.SequencedMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -9,6 +8,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Cancellable;
@@ -235,7 +235,8 @@ final class RelayTransfers {
         && outbox.sentOffset - outbox.acknowledgedOffset < windowBytes) {
       int offset = outbox.sentOffset;
       byte[] bytes = message.copyBytes(offset, Math.min(FRAGMENT_BYTES, totalLength - offset));
-      sendToRelay(route, encodeMessage(new Fragment(outbox.transferId, totalLength, offset, bytes)));
+      sendToRelay(
+          route, encodeMessage(new Fragment(outbox.transferId, totalLength, offset, bytes)));
       outbox.sentOffset += bytes.length;
     }
     outbox.resendTimer =

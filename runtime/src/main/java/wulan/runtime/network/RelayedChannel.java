@@ -1,9 +1,9 @@
 package wulan.runtime.network;
 
-import java.util.function.Function;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.NodeIdentity;
 
@@ -25,7 +25,11 @@ public final class RelayedChannel<M extends Message> {
   private BiConsumer<NodeIdentity, M> handler = (_, _) -> {};
 
   RelayedChannel(
-      Network network, RelayRouter router, Class<M> type, Class<? extends M> responseType, Function<M, Object> getStreamKey) {
+      Network network,
+      RelayRouter router,
+      Class<M> type,
+      Class<? extends M> responseType,
+      Function<M, Object> getStreamKey) {
     this.getStreamKey = getStreamKey;
     this.network = network;
     this.router = router;

@@ -1,9 +1,9 @@
 package wulan.runtime.network;
 
-import java.util.SequencedSet;
-import java.util.LinkedHashSet;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 
 /**
  * Recognizes calls that the network delivers twice. A sender's call IDs increase, so a call in

@@ -1,6 +1,5 @@
 package wulan.runtime.network;
 
-import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Callback;
@@ -325,7 +325,8 @@ public final class Rpc {
    */
   public <M extends Message> RelayedChannel<M> createChannel(
       Class<M> type, Class<? extends M> responseType, Function<M, Object> getStreamKey) {
-    RelayedChannel<M> channel = new RelayedChannel<>(network, router, type, responseType, getStreamKey);
+    RelayedChannel<M> channel =
+        new RelayedChannel<>(network, router, type, responseType, getStreamKey);
     channels.add(channel);
     return channel;
   }

@@ -1,7 +1,5 @@
 package wulan.server.runtime;
 
-import wulan.runtime.codec.FormatVersions;
-import wulan.runtime.codec.Since;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.util.HashMap;
@@ -9,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import wulan.runtime.codec.FormatVersions;
+import wulan.runtime.codec.Since;
 import wulan.runtime.disk.Disk;
 import wulan.runtime.disk.RecordFile;
 import wulan.runtime.network.NodeAddress;
@@ -59,7 +59,7 @@ final class KnownHostsFile {
               addresses.entrySet().stream()
                   .map(entry -> new Host(entry.getKey(), entry.getValue().getHostAddress()))
                   .toList()),
- FormatVersions.getLatest()); // No earlier release reads this file.
+          FormatVersions.getLatest()); // No earlier release reads this file.
       lastAddresses = addresses;
     } catch (IOException exception) {
       LOG.debug("cannot store the IP addresses of the other nodes: {}", exception.toString());

@@ -1,6 +1,5 @@
 package wulan.server.runtime;
 
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -83,7 +83,8 @@ public final class ProcessRuntime implements NodeRuntime {
   private final LoopWatchdog watchdog;
   private final StallMonitor stallMonitor = new StallMonitor();
   private final ScheduledExecutorService maintenance =
-      Executors.newScheduledThreadPool(MAINTENANCE_THREAD_COUNT, new DefaultThreadFactory("maintenance", true));
+      Executors.newScheduledThreadPool(
+          MAINTENANCE_THREAD_COUNT, new DefaultThreadFactory("maintenance", true));
 
   /** Only a master gives its state lane a thread of its own, because only there is it busy. */
   public ProcessRuntime(

@@ -1,6 +1,5 @@
 package wulan.simulator.fault;
 
-import wulan.master.protocol.RenewalQuery;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import wulan.master.protocol.MasterCalls;
 import wulan.master.protocol.Publication;
+import wulan.master.protocol.RenewalQuery;
 import wulan.master.protocol.RequestCodec;
 import wulan.replication.protocol.WriteRequest;
 import wulan.runtime.network.Message;

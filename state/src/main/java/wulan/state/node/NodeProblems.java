@@ -14,7 +14,10 @@ import wulan.runtime.codec.Since;
  *     marks a data node that has any as slow
  */
 @Since(4)
-public record NodeProblems(boolean cannotVote, List<ShardId> damagedShards, @Since(value = 5, droppable = true) List<String> stalledComponents) {
+public record NodeProblems(
+    boolean cannotVote,
+    List<ShardId> damagedShards,
+    @Since(value = 5, droppable = true) List<String> stalledComponents) {
   public static final NodeProblems NONE = new NodeProblems(false, List.of());
 
   public NodeProblems {

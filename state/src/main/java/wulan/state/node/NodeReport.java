@@ -12,7 +12,8 @@ import wulan.runtime.disk.Disk;
  * @param oldestPendingSyncNanos how long the oldest unfinished fsync has waited, or 0
  * @param delayNanos the longest recent wait of a timer for the data loop, of an fsync for the disk,
  *     or of a message for the node's link
- * @param stalledNanos how long the data or the state loop has started no task while the control loop was running
+ * @param stalledNanos how long the data or the state loop has started no task while the control
+ *     loop was running
  * @param unreachablePeers the processes that do not answer this node's pings
  * @param uptimeNanos how long the process has run, or the maximum if that is unknown
  */

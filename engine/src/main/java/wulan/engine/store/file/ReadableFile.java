@@ -1,6 +1,5 @@
 package wulan.engine.store.file;
 
-import wulan.runtime.disk.FileCalls;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -12,6 +11,7 @@ import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import wulan.engineapi.store.ReadFailedException;
 import wulan.runtime.disk.CorruptDataException;
+import wulan.runtime.disk.FileCalls;
 
 /**
  * An open file that is read with positional reads and never mapped, so that a read error is an

@@ -1,7 +1,5 @@
 package wulan.engine.store.file;
 
-import wulan.runtime.Unit;
-import wulan.runtime.disk.FileCalls;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -17,6 +15,8 @@ import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import wulan.engineapi.store.StoreRefusedException;
+import wulan.runtime.Unit;
+import wulan.runtime.disk.FileCalls;
 
 /**
  * The file system calls of one store. Tests override them to inject power losses, read errors and
@@ -144,7 +144,13 @@ public class StoreDirectory {
   }
 
   public void renameFile(String sourceName, String targetName) throws IOException {
-    Files.move(path.resolve(sourceName), path.resolve(targetName), StandardCopyOption.ATOMIC_MOVE);
+    FileCalls.runCall(
+        FileCalls.Kind.SYNC,
+        () ->
+            Files.move(
+                path.resolve(sourceName),
+                path.resolve(targetName),
+                StandardCopyOption.ATOMIC_MOVE));
   }
 
   /** Deletes the file or subdirectory {@code name}, if it exists. */

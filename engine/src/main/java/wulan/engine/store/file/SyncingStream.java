@@ -1,10 +1,10 @@
 package wulan.engine.store.file;
 
-import wulan.runtime.Unit;
-import wulan.runtime.disk.FileCalls;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import wulan.runtime.Unit;
+import wulan.runtime.disk.FileCalls;
 
 /** The unbuffered stream of a new file, which is synced by a {@link SyncSchedule}. */
 public final class SyncingStream extends FilterOutputStream {

@@ -1,7 +1,5 @@
 package wulan.engine.store.transfer;
 
-import wulan.runtime.Unit;
-import wulan.runtime.disk.FileCalls;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -15,6 +13,8 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import wulan.engineapi.store.ReadFailedException;
+import wulan.runtime.Unit;
+import wulan.runtime.disk.FileCalls;
 import wulan.runtime.network.ByteChunk;
 
 /**
@@ -71,7 +71,12 @@ public final class CopyIo {
     }
     try (FileChannel channel = FileChannel.open(path, CREATE, WRITE)) {
       writeFully(channel, offset, bytes, directLength, bytes.limit());
-      FileCalls.runCall(FileCalls.Kind.COPY, () -> { channel.force(false); return Unit.INSTANCE; });
+      FileCalls.runCall(
+          FileCalls.Kind.COPY,
+          () -> {
+            channel.force(false);
+            return Unit.INSTANCE;
+          });
     }
   }
 

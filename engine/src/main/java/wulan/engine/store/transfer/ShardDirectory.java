@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.store.file.StoreDirectory;
+import wulan.runtime.disk.FileCalls;
 
 /**
  * The directories of one shard. {@code index} is the store. {@code incoming} collects received
@@ -56,7 +57,7 @@ public record ShardDirectory(Path root) {
       IOUtils.rm(getIndexPath());
       Files.move(getInstalledPath(), getIndexPath(), StandardCopyOption.ATOMIC_MOVE);
     } else if (!isPresent(getIndexPath())) {
-      Files.createDirectories(getIndexPath());
+      FileCalls.runCall(FileCalls.Kind.WRITE, () -> Files.createDirectories(getIndexPath()));
     }
     // Also for existing directories, because the fsync of the call that made them can have failed.
     StoreDirectory.syncDirectory(root);
