@@ -11,4 +11,9 @@ public interface MasterRequest extends Message {
   default boolean isConditional() {
     return false;
   }
+
+  /** Returns false if only a node's own work sends this request, which needs no credential. */
+  default boolean canActForClient() {
+    return !isConditional();
+  }
 }

@@ -24,6 +24,7 @@ import wulan.runtime.network.Rpc;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
 import wulan.state.MasterRequest;
+import wulan.runtime.Failure;
 import wulan.state.job.Job;
 
 /** Sends calls to the elected master, again after each failure or election. State loop only. */
@@ -77,18 +78,19 @@ final class MasterCaller {
       return;
     }
     startCall(
-        new SubmitAttempts(nextRequestId++, encoded, credential),
+        () -> new SubmitAttempts(nextRequestId++, encoded, credential),
         credential,
         timeoutNanos,
         callback);
   }
 
   <R extends Message> void callMaster(Request<R> request, long timeoutNanos, Callback<R> callback) {
-    startCall(() -> request, null, timeoutNanos, callback);
+    startCall(() -> () -> request, null, timeoutNanos, callback);
   }
 
+  /** {@code attemptsFactory} is called again if the master requires a new request. */
   private <R extends Message> void startCall(
-      Supplier<Request<R>> attempts,
+      Supplier<Supplier<Request<R>>> attemptsFactory,
       Job.@Nullable CredentialId credential,
       long timeoutNanos,
       Callback<R> callback) {
@@ -97,7 +99,7 @@ final class MasterCaller {
           WulanException.createRejection(MAX_CALL_COUNT + " requests wait for the master"));
       return;
     }
-    Call<R> call = new Call<>(attempts, credential, timeoutNanos, callback);
+    Call<R> call = new Call<>(attemptsFactory, credential, timeoutNanos, callback);
     calls.add(call);
     call.sendRequest();
   }
@@ -131,20 +133,22 @@ final class MasterCaller {
   }
 
   private final class Call<R extends Message> {
-    private final Supplier<Request<R>> attempts;
+    private final Supplier<Supplier<Request<R>>> attemptsFactory;
     private final Job.@Nullable CredentialId credential;
     private final Callback<R> callback;
     private final Cancellable deadline;
+    private Supplier<Request<R>> attempts;
     private Cancellable attempt = () -> {};
     private int retryCount;
     private boolean wasSent;
 
     Call(
-        Supplier<Request<R>> attempts,
+        Supplier<Supplier<Request<R>>> attemptsFactory,
         Job.@Nullable CredentialId credential,
         long timeoutNanos,
         Callback<R> callback) {
-      this.attempts = attempts;
+      this.attemptsFactory = attemptsFactory;
+attempts = attemptsFactory.get();
       this.credential = credential;
       this.callback = callback;
       deadline = lane.scheduler().scheduleTask(timeoutNanos, () -> expireCall(timeoutNanos));
@@ -166,21 +170,22 @@ final class MasterCaller {
                     attempts.get(),
                     TIMEOUTS.computeDelayNanos(retryCount),
                     Callback.createCallback(
-                        result -> finishCall().onSuccess(result), this::handleFailure));
+                        this::handleResult, this::handleFailure));
       }
     }
 
     /**
      * Before format version 5, an attempt names no credential, so this node checks it under the
-     * state lease. Returns false if the call has failed, or is repeated later.
+     * state lease, and after it has applied the deletions of earlier terms. Returns false if the call has failed, or is repeated later.
      */
     private boolean tryConfirmCredential() {
       if (credential == null || Feature.REQUEST_CREDENTIALS.isEnabled(format.getVersion())) {
         return true;
       }
-      boolean hasLease = view.hasLease();
+      ClusterState state = appliedState.get();
+      boolean isCurrent = view.hasLease() && state.term() >= masterTerm;
       try {
-        credential.checkExists(view.getState());
+        credential.checkExists(state);
       } catch (WulanException refusal) {
         finishCall()
             .onFailure(
@@ -193,11 +198,22 @@ final class MasterCaller {
                     : refusal);
         return false;
       }
-      if (!hasLease) {
+      if (!isCurrent) {
         attempt =
             lane.scheduler().scheduleTask(RETRY_DELAYS.computeDelayNanos(0), this::sendRequest);
       }
-      return hasLease;
+      return isCurrent;
+    }
+
+    private void handleResult(R result) {
+      if (result instanceof MasterCalls.Outcome(_, Failure refusal)
+          && refusal != null
+          && refusal.type().equals(MasterCalls.AUTHORIZATION_OUTDATED)) {
+        attempts = attemptsFactory.get();
+        attempt = lane.scheduler().scheduleTask(RETRY_DELAYS.computeDelayNanos(retryCount++), this::sendRequest);
+      } else {
+        finishCall().onSuccess(result);
+      }
     }
 
     private void handleFailure(WulanException failure) {

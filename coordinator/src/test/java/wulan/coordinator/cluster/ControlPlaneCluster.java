@@ -74,6 +74,15 @@ final class ControlPlaneCluster {
   @TypeId(60002)
   record ApplyChanges(List<StateChange> changes) implements MasterRequest {}
 
+  /** Applies changes without the master's checks, to build a state that an earlier release left. */
+  @TypeId(60019)
+  record ApplyUncheckedChanges(List<StateChange> changes) implements MasterRequest {
+    @Override
+    public boolean isConditional() {
+      return true;
+    }
+  }
+
   /** Increments the cluster setting {@code key}, unless that named {@code guardKey} is odd. */
   @TypeId(60006)
   record IncrementCounter(String key, String guardKey) implements MasterRequest {}
@@ -287,6 +296,7 @@ final class ControlPlaneCluster {
                     Settings.EMPTY));
         case PutRouting put ->
             builder.applyChange(new StateChange.PutShard(put.shardId(), put.routing()));
+        case ApplyUncheckedChanges apply -> apply.changes().forEach(builder::applyChange);
         case ApplyChanges apply -> apply.changes().forEach(builder::applyChange);
         default -> {
           return false;

@@ -7,7 +7,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.coordinator.cluster.ControlPlaneCluster.ApplyChanges;
 import wulan.coordinator.cluster.ControlPlaneCluster.Node;
 import wulan.master.protocol.MasterCalls;
@@ -79,19 +78,18 @@ class RevokedCredentialTest {
   @CsvSource({"hash,true", ",false", "other,false"})
   void cutOffNodeOfAnUnfinalizedClusterRepeatsOnlyAnAuthorizedRequest(
       String laterHash, boolean expectsIndex) {
-    assertThat(createsIndexInUnfinalizedCluster(laterHash, false)).isEqualTo(expectsIndex);
+    assertThat(createsIndexInUnfinalizedCluster("site", laterHash, false)).isEqualTo(expectsIndex);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A master request of format version 4 names no credential.",
-      withExceptions = AssertionError.class)
-  void masterOfAnUnfinalizedClusterRefusesADelayedMessage() {
-    assertThat(createsIndexInUnfinalizedCluster(null, true)).isFalse();
+  /** A request of a credential that has stayed is submitted anew after the deletion of another. */
+  @ParameterizedTest
+  @CsvSource({"site,false", "other,true"})
+  void masterOfAnUnfinalizedClusterRefusesADelayedMessage(String deletedName, boolean expectsIndex) {
+    assertThat(createsIndexInUnfinalizedCluster(deletedName, null, true)).isEqualTo(expectsIndex);
   }
 
   /** The sender is cut off during the change of its credential, or only its message is late. */
-  private static boolean createsIndexInUnfinalizedCluster(String laterHash, boolean delaysMessage) {
+  private static boolean createsIndexInUnfinalizedCluster(String changedName, String laterHash, boolean delaysMessage) {
     ControlPlaneCluster cluster = new ControlPlaneCluster(1, 1, 3, false);
     cluster.nodes.forEach(Node::startNode);
     cluster.masters.forEach(node -> node.master.setInitialFormatVersion(4));
@@ -99,6 +97,7 @@ class RevokedCredentialTest {
     Node sender = cluster.dataNodes.getLast();
     Node operator = cluster.dataNodes.getFirst();
     putCredential(operator, "hash");
+    putCredential(operator, "other", "hash");
     cluster.simulation.runFor(Nanos.ofSeconds(1));
     if (delaysMessage) {
       cluster.network.addDelayRule(
@@ -124,16 +123,20 @@ class RevokedCredentialTest {
             Callback.createCallback(_ -> {}, _ -> {}));
     cluster.simulation.runFor(Nanos.ofMillis(100));
 
-    putCredential(operator, laterHash);
+    putCredential(operator, changedName, laterHash);
     cluster.network.healPartitions();
     cluster.simulation.runFor(Nanos.ofSeconds(30));
     return operator.hasIndex("listings");
   }
 
   private static void putCredential(Node node, String secretHash) {
+    putCredential(node, "site", secretHash);
+  }
+
+  private static void putCredential(Node node, String name, String secretHash) {
     Credential credential = secretHash == null ? null : new Credential(secretHash, List.of());
     node.submitRequest(
-        new ApplyChanges(List.of(new StateChange.PutCredential("site", credential))),
+        new ApplyChanges(List.of(new StateChange.PutCredential(name, credential))),
         MasterClient.Completion.ACKNOWLEDGED);
   }
 }

@@ -42,6 +42,9 @@ public final class MasterCalls {
   /** The type of the 503 for a request of which the master cannot tell whether it has executed. */
   public static final String OUTCOME_UNKNOWN = "request_outcome_unknown_exception";
 
+  /** The refusal of a request whose sender must check its credential again, and submit it anew. */
+  public static final String AUTHORIZATION_OUTDATED = "authorization_outdated_exception";
+
   /** The requests that a {@link Submit} can hold. A sealed type stands for its subtypes. */
   public static final List<Class<? extends MasterRequest>> REQUEST_TYPES =
       List.of(

@@ -10,6 +10,9 @@ import wulan.runtime.Failure;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.WulanException;
 import wulan.state.MasterRequest;
+import wulan.master.StateInvariants;
+import wulan.state.ClusterState;
+import wulan.state.StateChange;
 import wulan.state.StateBuilder;
 
 /**
@@ -45,8 +48,25 @@ final class ComponentChain {
         "the master has no handler for " + request.getClass().getSimpleName());
   }
 
-  /** Calls every component in order, and repeats until none adds a change. */
+  /**
+   * Calls every component in order, and repeats until none adds a change. A broken invariant is only
+   * reported: the components have seen each other's changes, and those can include a failover.
+   */
   void reconcileAll(StateBuilder builder) {
+    ClusterState before = builder.getState();
+    List<StateChange> changes = builder.getChanges();
+    int initialCount = changes.size();
+    runPasses(builder);
+    if (changes.size() > initialCount) {
+      try {
+        StateInvariants.checkIndexChanges(before, changes.subList(initialCount, changes.size()), builder.getState());
+      } catch (RuntimeException exception) {
+        recordFailure(StateInvariants.class, exception);
+      }
+    }
+  }
+
+  private void runPasses(StateBuilder builder) {
     int changeCount = -1;
     for (int pass = 0;
         pass < MAX_PASS_COUNT && changeCount != builder.getChanges().size();

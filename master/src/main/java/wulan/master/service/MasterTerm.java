@@ -42,6 +42,7 @@ import wulan.state.StateChange;
 import wulan.state.StateDelta;
 import wulan.state.job.Job;
 import wulan.state.node.NodeInfo;
+import wulan.master.StateInvariants;
 import wulan.state.node.NodeReport;
 
 /**
@@ -81,6 +82,7 @@ final class MasterTerm implements MasterContext {
   private final GrantorAssigner grantorAssigner;
   private final RequestQueue requests;
   private final EarlierRequests earlierRequests;
+  private final CredentialDeletions credentialDeletions;
   private final Map<NodeId, NodeReport> reports = new HashMap<>();
   private final Map<Class<?>, Rpc.Handler<Message, Message>> queryHandlers = new HashMap<>();
   private final Function<MasterContext, List<MasterComponent>> componentFactory;
@@ -114,6 +116,7 @@ final class MasterTerm implements MasterContext {
             runtime.getExecutor(NodeRuntime.Pool.BACKGROUND, scheduler),
             this::scheduleBatch);
     earlierRequests = new EarlierRequests(committed.getState(), dependencies.requestTableSize());
+    credentialDeletions = new CredentialDeletions(committed.getState());
     publisher = new Publisher(runtime, committed, dependencies.otherMasters());
     acknowledgements =
         new AcknowledgementTracker(scheduler, publisher, dependencies.nodeProgress());
@@ -371,26 +374,31 @@ final class MasterTerm implements MasterContext {
           if (request instanceof ConfirmStateRequest) {
             return;
           } else if (request.isConditional()) {
-            checkCredential(builder.getState(), submit.credential());
+            checkCredential(builder.getState(), request, submit);
             components.executeRequest(builder, sender, request);
           } else if (!earlierRequests.hasTakenEffect(sender, submit)) {
-            checkCredential(builder.getState(), submit.credential());
+            checkCredential(builder.getState(), request, submit);
+            List<StateChange> changes = builder.getChanges();
+            int changeCount = changes.size();
             if (executeWithinLimits(builder, sender, request)) {
-              builder.applyChange(
-                  new StateChange.RecordRequest(EarlierRequests.computeRecordId(sender, submit)));
+              long recordId = EarlierRequests.computeRecordId(sender, submit);
+              credentialDeletions.recordChanges(changes.subList(changeCount, changes.size()), recordId);
+              builder.applyChange(new StateChange.RecordRequest(recordId));
             }
           }
         });
   }
 
-  private static void checkCredential(ClusterState state, Job.@Nullable CredentialId credential) {
+  private void checkCredential(ClusterState state, MasterRequest request, MasterCalls.Submit submit) {
+    credentialDeletions.checkRequest(state, request, submit);
+    Job.CredentialId credential = submit.credential();
     if (credential != null) {
       credential.checkExists(state);
     }
   }
 
   /**
-   * Returns whether {@code request} has changed anything. If it exceeds a limit, nothing changes.
+   * Returns whether {@code request} has changed anything. If it exceeds a limit or breaks an invariant, nothing changes.
    */
   private boolean executeWithinLimits(
       StateBuilder builder, NodeIdentity sender, MasterRequest request) {
@@ -402,9 +410,10 @@ final class MasterTerm implements MasterContext {
       return false;
     }
     try {
-      int changeBytes =
-          limits.checkChanges(
-              request, changes.subList(changeCount, changes.size()), before, builder.getState());
+      List<StateChange> added = changes.subList(changeCount, changes.size());
+      ClusterState after = builder.getState();
+      StateInvariants.checkChanges(before, added, after);
+      int changeBytes = limits.checkChanges(request, added, before, after);
       if (MetadataLimits.addsDefinitions(request)) {
         LogSpace.checkFreeSpace(before, reports, batchBytes + changeBytes);
       }

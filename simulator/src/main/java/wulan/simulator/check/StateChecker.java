@@ -18,13 +18,13 @@ import wulan.state.shard.ShardRouting;
 
 /**
  * Checks, as states are applied, that they form one hash chain (P3) and promote only in-sync copies
- * (P2), and that they keep the {@link StateInvariants}.
+ * (P2), and that they pass the {@link InvariantChecker}.
  */
 public final class StateChecker {
   private static final Logger LOG = LoggerFactory.getLogger(StateChecker.class);
 
   private final Map<Long, Long> hashesByVersion = new HashMap<>();
-  private final StateInvariants invariants = new StateInvariants();
+  private final InvariantChecker invariants = new InvariantChecker();
   private final DamageTracker damage;
   private ClusterState latestState = ClusterState.EMPTY;
   private boolean dataLossAccepted;

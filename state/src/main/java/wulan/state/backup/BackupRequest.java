@@ -20,6 +20,14 @@ import wulan.state.settings.Settings;
 
 /** A change of the {@link BackupState} that the master is asked for. Each can be repeated. */
 public sealed interface BackupRequest extends MasterRequest {
+  @Override
+  default boolean canActForClient() {
+    return switch (this) {
+      case PutRepository _, RecordContest _, PutPolicy _, StartSnapshot _, DropSnapshots _, StartRestore _ -> true;
+      case DrawRetentionToken _, StartScheduledSnapshot _, RecordRegistration _, EndDeletions _, EndSnapshot _, ReportOutcome _ -> false;
+    };
+  }
+
   /** Registers a repository, or unregisters it if {@code definition} is null. */
   @TypeId(28801)
   record PutRepository(long requestId, String name, @Nullable RepositoryDefinition definition)

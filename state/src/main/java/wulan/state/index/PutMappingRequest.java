@@ -23,6 +23,11 @@ public record PutMappingRequest(
     this(indices, patch, false);
   }
 
+  @Override
+  public boolean canActForClient() {
+    return !dynamic;
+  }
+
   /** Returns {@code mapping} with the patch, or {@code mapping} itself if nothing changes. */
   public Mapping applyPatch(Mapping mapping) {
     return dynamic ? mapping.addDynamicFields(patch) : mapping.mergeUpdate(patch);

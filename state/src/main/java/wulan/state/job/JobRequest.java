@@ -11,6 +11,14 @@ public sealed interface JobRequest extends MasterRequest {
 
   long jobId();
 
+  @Override
+  default boolean canActForClient() {
+    return switch (this) {
+      case Start _, Cancel _, Rethrottle _ -> true;
+      case Finish _, HoldWrites _, MoveAlias _ -> false;
+    };
+  }
+
   /** Adds {@code job}, which has an outcome already if it could not start. */
   @TypeId(7350)
   record Start(Job job) implements JobRequest {

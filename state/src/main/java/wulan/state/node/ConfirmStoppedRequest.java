@@ -26,6 +26,11 @@ public record ConfirmStoppedRequest(List<String> nodes, long stateVersion)
     return true;
   }
 
+  @Override
+  public boolean canActForClient() {
+    return true;
+  }
+
   /** Returns the offline nodes that this request names, or throws a 400. */
   public List<NodeInfo> resolveNodes(ClusterState state) {
     return nodes.stream().flatMap(text -> resolveText(state, text).stream()).distinct().toList();

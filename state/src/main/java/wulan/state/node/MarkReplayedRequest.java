@@ -5,4 +5,9 @@ import wulan.state.MasterRequest;
 
 /** Asks the master to clear {@link NodeInfo#replaying} for the sending process. */
 @TypeId(28420)
-public record MarkReplayedRequest() implements MasterRequest {}
+public record MarkReplayedRequest() implements MasterRequest {
+  @Override
+  public boolean canActForClient() {
+    return false;
+  }
+}

@@ -8,4 +8,9 @@ import wulan.state.MasterRequest;
  * no further write, and marks it offline.
  */
 @TypeId(4127)
-public record RecordShutdownRequest(BootSummary summary) implements MasterRequest {}
+public record RecordShutdownRequest(BootSummary summary) implements MasterRequest {
+  @Override
+  public boolean canActForClient() {
+    return false;
+  }
+}

@@ -27,8 +27,8 @@ import wulan.state.shard.ShardCopy;
 import wulan.state.shard.ShardRouting;
 
 /** Each test builds a state that no master may commit. */
-class StateInvariantsTest {
-  private final StateInvariants invariants = new StateInvariants();
+class InvariantCheckerTest {
+  private final InvariantChecker invariants = new InvariantChecker();
   private final StateBuilder builder = new StateBuilder(ClusterState.EMPTY);
 
   @Test
@@ -116,7 +116,7 @@ class StateInvariantsTest {
     ClusterState previous = builder.getState();
     invariants.checkChange(previous, change);
     builder.applyChange(change);
-    StateInvariants.checkNames(builder.getState());
-    StateInvariants.checkCopyLimit(previous, builder.getState());
+    InvariantChecker.checkNames(builder.getState());
+    InvariantChecker.checkCopyLimit(previous, builder.getState());
   }
 }
