@@ -24,7 +24,7 @@ final class ChainAnalyzer extends Analyzer {
    *
    * @param normalizing whether it also applies to normalizers and to wildcard and prefix terms
    * @param synonymPrefixes null unless the filter is a {@code synonym_graph}
-   * @param graphStage for a {@code synonym} filter, the {@code synonym_graph} with its rules
+   * @param graphStage for a {@code synonym} filter, the {@code synonym_graph} with its rules. That has {@code synonymPrefixes} only if a synonym has several words
    */
   record Stage<T>(
       String name,

@@ -22,6 +22,7 @@ import org.apache.lucene.analysis.TokenStream;
 import wulan.runtime.Json;
 import wulan.runtime.Problems;
 import wulan.runtime.WulanException;
+import static java.util.Objects.requireNonNull;
 import wulan.runtime.regex.StepBudget;
 
 /** The configured and built-in analyzers and normalizers of an index. Thread-safe. */
@@ -33,6 +34,7 @@ public final class IndexAnalyzers {
   private final StepBudget.Origin storedTextOrigin;
   private final boolean hasKeywordsPattern;
   private final Map<String, NamedAnalyzer> analyzers = new ConcurrentHashMap<>();
+  private final Map<String, NamedAnalyzer> indexAnalyzers = new ConcurrentHashMap<>();
   private final Map<String, NamedAnalyzer> normalizers = new ConcurrentHashMap<>();
 
   /** Builds every configured component, so that an invalid one is a 400 here. */
@@ -118,6 +120,48 @@ public final class IndexAnalyzers {
   /** Returns a configured or built-in analyzer, or throws a 400. */
   public NamedAnalyzer getAnalyzer(String name) {
     return analyzers.computeIfAbsent(name, this::createAnalyzer);
+  }
+
+  /**
+   * As {@link #getAnalyzer}, for the values of a text field. A {@code synonym} filter puts the
+   * further words of a synonym at the positions of the text's next words, so no phrase could tell
+   * whether two words are adjacent. From analysis version 5 on, such a filter is a flattened graph.
+   */
+  public NamedAnalyzer getIndexAnalyzer(String name) {
+    return indexAnalyzers.computeIfAbsent(name, _ -> createIndexAnalyzer(getAnalyzer(name)));
+  }
+
+  private NamedAnalyzer createIndexAnalyzer(NamedAnalyzer base) {
+    if (settings.analysisVersion() < 5
+        || !(base.analyzer() instanceof ChainAnalyzer chain)
+        || chain.getTokenFilters().stream().noneMatch(IndexAnalyzers::sharesPositions)) {
+      return base;
+    }
+    ChainAnalyzer.Stage<TokenStream> flattening = createTokenStage(createInline("flatten_graph"), chain);
+    Analyzer analyzer =
+        chain.withTokenFilters(
+            chain.getTokenFilters().stream()
+                .flatMap(
+                    stage ->
+                        sharesPositions(stage)
+                            ? Stream.of(requireNonNull(stage.graphStage()), flattening)
+                            : Stream.of(stage))
+                .toList());
+    return new NamedAnalyzer(
+        base.name(),
+        analyzer,
+        TermSource.wrapAnalyzer(analyzer),
+        false,
+        _ -> false,
+        base.expansionFactor(),
+        false,
+        base.positionIncrementGap());
+  }
+
+  /** Returns whether {@code stage} is a {@code synonym} filter with a synonym of several words. */
+  private static boolean sharesPositions(ChainAnalyzer.Stage<TokenStream> stage) {
+    ChainAnalyzer.Stage<TokenStream> graphStage = stage.graphStage();
+    return graphStage != null && graphStage.synonymPrefixes() != null;
   }
 
   /** Returns the analyzer that emits its input as one token. */
@@ -409,7 +453,9 @@ public final class IndexAnalyzers {
                       name,
                       "synonym_graph",
                       FilterGuard.guardFilter(name, "synonym_graph", factory.toGraphFactory()),
-                      false)
+                      false,
+                      factory.synonyms().maxHorizontalContext > 1 ? new SynonymPrefixes(options, precedingChain) : null,
+                      null)
                   : null);
         });
   }

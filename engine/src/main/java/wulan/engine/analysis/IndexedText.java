@@ -20,6 +20,8 @@ import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.analysis.TokenGraph.Path;
 import wulan.engine.analysis.TokenGraph.Token;
+import java.util.LinkedHashMap;
+import java.util.stream.Gatherers;
 import wulan.engine.index.Cancellation;
 
 /**
@@ -35,6 +37,8 @@ public final class IndexedText {
       Comparator.comparing(Token::isSynonym)
           .thenComparingInt(token -> token.endOffset() - token.startOffset())
           .thenComparingInt(token -> -requireNonNull(token.term()).length);
+
+  private static final int MAX_SEPARATE_PHRASE_COUNT = 8;
 
   private final Analyzer searchAnalyzer;
   private final Analyzer indexAnalyzer;
@@ -134,10 +138,41 @@ public final class IndexedText {
           && document.listReplacedOffsets(indexAnalyzer).stream()
               .allMatch(offset -> offset > prefix.length())) {
         phrases.add(document.selectTerms(-1, Integer.MAX_VALUE));
-        TokenGraph.checkClauseCount(phrases.size());
       }
     }
-    return phrases;
+    return phrases.size() <= MAX_SEPARATE_PHRASE_COUNT ? phrases : mergePhrases(phrases);
+  }
+
+  /**
+   * Merges the phrases that have the same positions, and the same terms of the text at them. Many
+   * synonyms can continue with one word, and a clause for each would exceed the clause limit.
+   */
+  private Set<NavigableMap<Integer, List<BytesRef>>> mergePhrases(
+      Set<NavigableMap<Integer, List<BytesRef>>> phrases) {
+    Map<Map<Integer, List<BytesRef>>, List<NavigableMap<Integer, List<BytesRef>>>> groups = new LinkedHashMap<>();
+    for (NavigableMap<Integer, List<BytesRef>> phrase : phrases) {
+      Map<Integer, List<BytesRef>> shape = new HashMap<>(phrase);
+      shape.replaceAll(
+          (position, terms) ->
+              position.equals(phrase.lastKey()) || positionsByTerm.containsKey(terms.getFirst())
+                  ? terms
+                  : List.of());
+      groups.computeIfAbsent(shape, _ -> new ArrayList<>()).add(phrase);
+    }
+    Set<NavigableMap<Integer, List<BytesRef>>> merged = new LinkedHashSet<>();
+    for (List<NavigableMap<Integer, List<BytesRef>>> group : groups.values()) {
+      Set<Integer> positions = group.getFirst().keySet();
+      // The terms of one phrase count toward the clause limit too.
+      int partSize = Math.max(1, IndexSearcher.getMaxClauseCount() / positions.size());
+      for (var part : group.stream().gather(Gatherers.windowFixed(partSize)).toList()) {
+        NavigableMap<Integer, List<BytesRef>> union = new TreeMap<>();
+        for (int position : positions) {
+          union.put(position, part.stream().flatMap(phrase -> requireNonNull(phrase.get(position)).stream()).distinct().toList());
+        }
+        merged.add(union);
+      }
+    }
+    return merged;
   }
 
   private static Path toPath(NavigableMap<Integer, List<BytesRef>> termsByPosition) {

@@ -103,22 +103,17 @@ public final class TokenGraph {
   /**
    * Analyzes {@code text} as if each {@code synonym} filter were a {@code synonym_graph}. The
    * former puts the further words of a synonym at the positions of the text's next words, so that
-   * either satisfies a query. Returns null if the text has no such synonym, and for a phrase if the
-   * index has the positions of a synonym filter too.
+   * either satisfies a query. Returns null if the text has no such synonym.
    */
   public static @Nullable TokenGraph findSynonymGraph(
       Analyzer analyzer, Analyzer indexAnalyzer, String field, String text, boolean isPhrase) {
     ChainAnalyzer variant =
         analyzer instanceof ChainAnalyzer chain ? chain.findGraphVariant() : null;
-    if (variant == null || (isPhrase && hasSynonymFilter(indexAnalyzer))) {
+    if (variant == null) {
       return null;
     }
-    TokenGraph graph = readTokens(variant, indexAnalyzer, field, text, isPhrase);
+    TokenGraph graph = isPhrase ? analyzePhrase(variant, indexAnalyzer, field, text) : analyzeText(variant, indexAnalyzer, field, text);
     return graph.hasSynonyms && graph.hasLongTokens && graph.hasUnequalAlternatives ? graph : null;
-  }
-
-  public static boolean hasSynonymFilter(Analyzer analyzer) {
-    return analyzer instanceof ChainAnalyzer chain && chain.hasSynonyms();
   }
 
   /** Returns the tokens of {@code analyzer} as an index receives them, without placeholders. */

@@ -286,7 +286,8 @@ record FieldComparison(IndexMetadata source, IndexMetadata destination) {
 
   /** Compares the analyzers or normalizers {@code names}, and each component that they can name. */
   private boolean hasEqualDefinitions(List<String> names) {
-    return source.analysisVersion() == destination.analysisVersion()
+    return (source.analysisVersion() == destination.analysisVersion()
+            || !(source.hasOutdatedAnalysis() || destination.hasOutdatedAnalysis()))
         && selectDefinitions(source, names).equals(selectDefinitions(destination, names));
   }
 

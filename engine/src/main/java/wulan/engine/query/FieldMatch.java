@@ -27,6 +27,7 @@ import wulan.engine.analysis.IndexedText;
 import wulan.engine.analysis.TokenGraph;
 import wulan.engine.document.SchemaField;
 import wulan.runtime.WulanException;
+import java.util.TreeMap;
 import wulan.state.mapping.FieldType;
 
 /** Analyzes text into a query on one field. */
@@ -72,7 +73,7 @@ class FieldMatch {
         lenient,
         () ->
             quoted
-                ? findCompletePhraseQuery(analyzer, text, slop, type == MatchType.PHRASE_PREFIX)
+                ? findTextPhraseQuery(analyzer, text, slop, type == MatchType.PHRASE_PREFIX)
                 : findBooleanQuery(analyzer, text, type == MatchType.BOOL_PREFIX));
   }
 
@@ -139,10 +140,9 @@ class FieldMatch {
 
   /**
    * A {@code synonym} filter makes the further words of a synonym alternatives of the text's next
-   * words. A phrase keeps those positions if the index has synonyms too, or if the paths of a graph
-   * exceed the clause limit. Its hits must then also have each word.
+   * words, so a phrase reads the text as a graph.
    */
-  private @Nullable Query findCompletePhraseQuery(
+  private @Nullable Query findTextPhraseQuery(
       Analyzer analyzer, String text, int slop, boolean endsWithPrefix) {
     if (endsWithPrefix && field.getType() != FieldType.TEXT) {
       throw WulanException.createIllegalArgument(
@@ -153,71 +153,8 @@ class FieldMatch {
               + "]");
     }
     TokenGraph synonymGraph = findSynonymGraph(analyzer, text, true);
-    if (synonymGraph != null) {
-      try {
-        Query paths = findPhraseQuery(synonymGraph, analyzer, text, slop, endsWithPrefix);
-        if (paths != null) {
-          checkLeafCount(paths);
-        }
-        return paths;
-      } catch (IndexSearcher.TooManyClauses _) {
-        // The shared positions need no clause for each path.
-      }
-    }
-    Query phrase =
-        findPhraseQuery(analyzeText(analyzer, text, true), analyzer, text, slop, endsWithPrefix);
-    Analyzer indexAnalyzer = field.getIndexAnalyzer().analyzer();
-    TokenGraph graph =
-        synonymGraph == null && !TokenGraph.hasSynonymFilter(indexAnalyzer)
-            ? null
-            : runAnalysis(
-                () ->
-                    TokenGraph.findSynonymGraph(
-                        analyzer, indexAnalyzer, field.getPath(), text, false));
-    if (phrase == null || graph == null || graph.getTermsByPosition().isEmpty()) {
-      return phrase;
-    }
-    Query words =
-        createGraphQuery(
-            graph,
-            findIndexedText(graph, analyzer, text),
-            false,
-            endsWithPrefix ? terms -> createPrefixesQuery(terms, null) : null,
-            Occur.MUST);
-    // Highlighters would mark the words of a filter outside the phrase, but skip a negation.
-    Query incomplete =
-        new BooleanQuery.Builder()
-            .add(new MatchAllDocsQuery(), Occur.FILTER)
-            .add(
-                requireNonNull(compilation.minimumShouldMatch.applyToText(words, null)),
-                Occur.MUST_NOT)
-            .build();
-    // The disjunction hides these clauses from minimum_should_match.
-    return new DisjunctionMaxQuery(
-        List.of(
-            new BooleanQuery.Builder()
-                .add(phrase, Occur.MUST)
-                .add(incomplete, Occur.MUST_NOT)
-                .build()),
-        0);
-  }
-
-  /** Throws now if the searcher would refuse the nested clauses of {@code query} later. */
-  private static void checkLeafCount(Query query) {
-    query.visit(
-        new QueryVisitor() {
-          private int leafCount;
-
-          @Override
-          public void consumeTerms(Query leaf, Term... terms) {
-            visitLeaf(leaf);
-          }
-
-          @Override
-          public void visitLeaf(Query leaf) {
-            TokenGraph.checkClauseCount(++leafCount);
-          }
-        });
+    TokenGraph graph = synonymGraph == null ? analyzeText(analyzer, text, true) : synonymGraph;
+    return findPhraseQuery(graph, analyzer, text, slop, endsWithPrefix);
   }
 
   private @Nullable Query findPhraseQuery(
@@ -254,14 +191,26 @@ class FieldMatch {
     }
     for (NavigableMap<Integer, List<BytesRef>> enclosing :
         document.listEnclosingPhrases(sections)) {
-      compilation.countLeaf();
-      // A phrase scores by the sum of its terms' weights, and the added terms are not the text's.
-      phrases.add(
-          new BoostQuery(
-              Phrases.createPhraseQuery(field, enclosing, slop, expansionCount),
-              Math.min(1, (float) termsByPosition.size() / enclosing.size())));
+      phrases.add(createEnclosingQuery(enclosing, termsByPosition.size(), slop, expansionCount));
     }
     return phrases.size() == 1 ? phrase : new DisjunctionMaxQuery(phrases, 0);
+  }
+
+  /** A phrase scores by the sum of its terms' weights, and only {@code termCount} are the text's. */
+  private Query createEnclosingQuery(
+      NavigableMap<Integer, List<BytesRef>> enclosing, int termCount, int slop, int expansionCount) {
+    compilation.countLeaf();
+    Query query = Phrases.createPhraseQuery(field, enclosing, slop, expansionCount);
+    NavigableMap<Integer, List<BytesRef>> common = new TreeMap<>(enclosing);
+    common.values().removeIf(terms -> terms.size() > 1);
+    if (common.size() < enclosing.size()) {
+      query =
+          new BooleanQuery.Builder()
+              .add(Phrases.createPhraseQuery(field, common, slop, expansionCount), Occur.MUST)
+              .add(query, Occur.FILTER)
+              .build();
+    }
+    return new BoostQuery(query, Math.min(1, (float) termCount / common.size()));
   }
 
   private TokenGraph analyzeText(Analyzer analyzer, String text, boolean isPhrase) {

@@ -23,6 +23,10 @@ import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.analysis.TokenGraph;
 import wulan.engine.document.SchemaField;
+import java.util.IdentityHashMap;
+import java.util.Set;
+import java.util.LinkedHashSet;
+import java.util.Collections;
 import wulan.runtime.WulanException;
 
 /**
@@ -79,14 +83,47 @@ final class Phrases {
           field, needsCombinations ? List.of(combinePaths(sections)) : sections, expansionCount);
     }
     BooleanQuery.Builder anyPhrase = new BooleanQuery.Builder();
-    for (TokenGraph.Path path : combinePaths(sections)) {
-      if (!path.isGap()) {
+    for (NavigableMap<Integer, List<BytesRef>> phrase : listPhrases(sections)) {
+      if (!phrase.isEmpty()) {
         anyPhrase.add(
-            createPhraseQuery(field, path.getTermsByPosition(), slop, expansionCount),
-            BooleanClause.Occur.SHOULD);
+            createPhraseQuery(field, phrase, slop, expansionCount), BooleanClause.Occur.SHOULD);
       }
     }
     return anyPhrase.build();
+  }
+
+  /**
+   * Returns the terms by position of each path through all sections. If those exceed the clause
+   * limit, the alternatives of one term in a section share a phrase, which has the same hits.
+   */
+  private static List<NavigableMap<Integer, List<BytesRef>>> listPhrases(List<List<TokenGraph.Path>> sections) {
+    if (countCombinedTerms(sections) <= IndexSearcher.getMaxClauseCount()) {
+      return combinePaths(sections).stream().map(TokenGraph.Path::getTermsByPosition).toList();
+    }
+    // One placeholder stands for all single terms of a section.
+    IdentityHashMap<BytesRef, List<BytesRef>> termsByPlaceholder = new IdentityHashMap<>();
+    List<List<TokenGraph.Path>> reduced = new ArrayList<>();
+    for (List<TokenGraph.Path> paths : sections) {
+      List<TokenGraph.Path> kept = new ArrayList<>();
+      Set<BytesRef> singleTerms = new LinkedHashSet<>();
+      for (TokenGraph.Path path : paths) {
+        if (path.terms().size() == 1 && !path.isGap()) {
+          singleTerms.add(requireNonNull(path.terms().getFirst()));
+        } else {
+          kept.add(path);
+        }
+      }
+      if (!singleTerms.isEmpty()) {
+        BytesRef placeholder = new BytesRef();
+        termsByPlaceholder.put(placeholder, List.copyOf(singleTerms));
+        kept.add(new TokenGraph.Path(Collections.singletonList(placeholder)));
+      }
+      reduced.add(kept);
+    }
+    List<NavigableMap<Integer, List<BytesRef>>> phrases =
+        combinePaths(reduced).stream().map(TokenGraph.Path::getTermsByPosition).toList();
+    phrases.forEach(phrase -> phrase.replaceAll((_, terms) -> termsByPlaceholder.getOrDefault(terms.getFirst(), terms)));
+    return phrases;
   }
 
   /**

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.engine.analysis.TokenGraph;
 import wulan.engine.cases.LocalIndices;
 import wulan.engine.cases.Scenario;
@@ -29,6 +28,7 @@ import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
 import wulan.state.index.IndexMetadata;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import wulan.state.mapping.Mapping;
 
 /** A text finds the document that has it, and its words stay required, in any chain of filters. */
@@ -86,6 +86,7 @@ class OwnTextTest {
           "{'query_string': {'query': '%s', 'default_field': 'title', 'minimum_should_match': '100%%'}}");
 
   @TempDir Path directory;
+  private int analysisVersion = Integer.getInteger("wulan.analysisVersion", IndexMetadata.LATEST_ANALYSIS_VERSION);
 
   @Test
   void findsItsOwnTextInRandomChains() throws IOException {
@@ -403,20 +404,65 @@ class OwnTextTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A flat synonym puts another word at the position of the phrase's next word.",
-      withExceptions = AssertionError.class)
-  void requiresAdjacentWordsOfAPhraseWithAFlatIndexSynonym() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void requiresAdjacentWordsOfAPhraseWithAFlatIndexSynonym(int version) throws IOException {
+    analysisVersion = version;
     ObjectNode definition = createDefinition(List.of("flat"), List.of("flat"), "text");
     definition
         .withObject("/settings/analysis/filter/flat")
         .putArray("synonyms")
         .add("nyc, new york city, new york");
-    List<String> titles = List.of("nyc bike", "nyc apartment with a red bike");
+    List<String> titles = List.of("nyc bike", "new york city bike", "nyc apartment with a red bike");
     try (LocalIndices indices = createIndices("flat", definition, titles)) {
       assertThat(listIds(runSearch(indices, QUERIES.get(0).formatted("nyc bike"))))
-          .containsExactly("nyc bike");
+          .containsExactlyInAnyOrder("nyc bike", "new york city bike");
+    }
+  }
+
+  /** Without a search synonym, the index alone has to supply the alternatives. */
+  @ParameterizedTest
+  @ValueSource(strings = {"flat", "lowercase"})
+  void findsNoPhraseAcrossAWordBesideAFlatIndexSynonym(String searchFilter) throws IOException {
+    ObjectNode definition = createDefinition(List.of("flat"), List.of(searchFilter), "text");
+    List<String> titles = List.of("hp case", "cell phone case", "hp red case", "cell phone red case");
+    try (LocalIndices indices = createIndices("flat", definition, titles)) {
+      for (String text : List.of("hp case", "cell phone case", "phone case")) {
+        for (String query : List.of(QUERIES.get(0), QUERIES.get(2))) {
+          assertThat(listIds(runSearch(indices, query.formatted(text))))
+              .as(query.formatted(text))
+              .containsExactlyInAnyOrder("hp case", "cell phone case");
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"graph flatten_graph", "flat"})
+  void findsAPhraseThatStartsInsideAnyOfManyIndexedSynonyms(String filters) throws IOException {
+    ObjectNode definition = createDefinition(splitWords(filters), splitWords(filters), "text");
+    ArrayNode rules =
+        definition.withObject("/settings/analysis/filter/" + splitWords(filters).getFirst()).putArray("synonyms");
+    for (int number = 0; number < 1500; number++) {
+      rules.add("model%1$d pro, model%1$d professional edition%1$d series".formatted(number));
+    }
+    List<String> titles = List.of("pro max", "model7 pro max", "model1400 pro max", "pro edition7 series max", "model7 pro red max");
+    try (LocalIndices indices = createIndices("many", definition, titles)) {
+      for (String query : List.of(QUERIES.get(0), QUERIES.get(2))) {
+        assertThat(listIds(runSearch(indices, query.formatted("pro max"))))
+            .containsExactlyInAnyOrderElementsOf(titles.subList(0, 3));
+      }
+    }
+  }
+
+  @Test
+  void keepsTheWordsOfASloppyPhraseCloseIfItsPathsExceedTheClauseLimit() throws IOException {
+    ObjectNode definition = createDefinition(List.of(), List.of("flat"), "text");
+    definition.withObject("/settings/analysis/filter/flat").putArray("synonyms").add("hp, cell phone").add("a, b, c, d, e");
+    List<String> titles = List.of("cell phone case b c d x e a", "hp case a a a a a", "cell phone a a a a a x x case");
+    try (LocalIndices indices = createIndices("sloppy", definition, titles)) {
+      assertThat(listIds(runSearch(indices, QUERIES.get(1).formatted("hp case a a a a a"))))
+          .containsExactlyInAnyOrderElementsOf(titles.subList(0, 2));
     }
   }
 
@@ -488,7 +534,7 @@ class OwnTextTest {
             .map(text -> Json.createObject().put("id", text).put("title", text))
             .toList();
     return new LocalIndices(
-        directory.resolve(name), List.of(new Scenario.Index("listings", definition, documents)));
+        directory.resolve(name), List.of(new Scenario.Index("listings", definition, documents)), analysisVersion);
   }
 
   private static JsonNode runSearch(LocalIndices indices, String query) throws IOException {

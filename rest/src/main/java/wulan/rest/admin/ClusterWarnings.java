@@ -132,7 +132,7 @@ public final class ClusterWarnings {
   public static List<String> listIndicesWithOldAnalysis(Collection<IndexState> indices) {
     return indices.stream()
         .map(IndexState::metadata)
-        .filter(index -> index.analysisVersion() < IndexMetadata.LATEST_ANALYSIS_VERSION)
+        .filter(IndexMetadata::hasOutdatedAnalysis)
         .map(IndexMetadata::name)
         .sorted()
         .toList();

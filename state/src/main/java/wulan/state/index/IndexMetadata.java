@@ -31,9 +31,9 @@ public record IndexMetadata(
     @Since(value = 5, droppable = true) boolean hasOnlyStampedRecords) {
   /**
    * Version n needs format version n. In version 1, the {@code unique} filter leaves position gaps.
-   * docs/reference/earlier-releases.md lists what version 3 changes.
+   * docs/reference/earlier-releases.md lists what the later versions change.
    */
-  public static final int LATEST_ANALYSIS_VERSION = 4;
+  public static final int LATEST_ANALYSIS_VERSION = 5;
 
   private static final int FIRST_VERSION_WITH_STAMPS = 4;
 
@@ -189,6 +189,21 @@ public record IndexMetadata(
   /** Returns how many shard copies the index should have. */
   public int getCopyCount() {
     return shardCount * (1 + replicaCount);
+  }
+
+  /**
+   * Returns whether a new index with this definition can analyze differently. Version 5 changes only
+   * the filter type {@code synonym}.
+   */
+  public boolean hasOutdatedAnalysis() {
+    return analysisVersion < 4
+        || (analysisVersion == 4
+            && settings.values().entrySet().stream()
+                .anyMatch(
+                    entry ->
+                        entry.getKey().startsWith(IndexSettings.ANALYSIS.key())
+                            && entry.getKey().endsWith(".type")
+                            && entry.getValue().asText().equals("synonym")));
   }
 
   /** An index has the analysis version of the format version in which it was created. */
