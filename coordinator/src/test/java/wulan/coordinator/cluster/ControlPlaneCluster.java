@@ -53,6 +53,7 @@ import wulan.state.node.ConfirmStoppedRequest;
 import wulan.state.node.NodeInfo;
 import wulan.state.node.NodeReport;
 import wulan.state.settings.Settings;
+import wulan.state.settings.ClusterSettings;
 import wulan.state.shard.ShardRouting;
 
 /**
@@ -205,6 +206,14 @@ final class ControlPlaneCluster {
           callback ->
               service.getMasterClient().submitRequest(request, completion, TIMEOUT_NANOS, callback),
           2 * TIMEOUT_NANOS);
+    }
+
+    /** Replaces the cluster's settings by one that admits {@code count} copies on each data node. */
+    void setCopyLimit(int count) {
+      Settings settings = Settings.EMPTY.withSetting(ClusterSettings.MAX_SHARDS_PER_NODE.key(), count);
+      submitRequest(
+          new ApplyChanges(List.of(new StateChange.PutSettings(settings, Settings.EMPTY))),
+          MasterClient.Completion.APPLIED_LOCALLY);
     }
 
     void confirmStopped(String nodePattern) {

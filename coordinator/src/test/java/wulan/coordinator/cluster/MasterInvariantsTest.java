@@ -41,9 +41,7 @@ class MasterInvariantsTest {
 
   @Test
   void refusesCopiesBeyondTheLimit() {
-    applyChanges(
-        new StateChange.PutSettings(
-            Settings.EMPTY.withSetting(ClusterSettings.MAX_SHARDS_PER_NODE.key(), 1), Settings.EMPTY));
+    client.setCopyLimit(1);
 
     assertRefused(
         "copy limit",

@@ -157,6 +157,7 @@ class PublicationScaleTest {
   }
 
   private ShardId createIndices(Node leader) {
+    leader.setCopyLimit(2 * INDEX_COUNT * SHARD_COUNT);
     ShardId shardId = null;
     for (int index = 0; index < INDEX_COUNT; index++) {
       ControlPlaneCluster.AddIndex add =

@@ -72,6 +72,7 @@ class PublicationTest {
     ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(2, 3, 3);
     Node lagging = cluster.dataNodes.getLast();
     Node laggingMaster = cluster.listFollowers().getFirst();
+    cluster.dataNodes.getFirst().setCopyLimit(10_000);
     cluster.isolateNode(lagging, laggingMaster);
     for (int i = 0; i < 4200; i++) {
       cluster.dataNodes.getFirst().addIndex("index-" + i, MasterClient.Completion.APPLIED_LOCALLY);

@@ -67,6 +67,11 @@ final class MappingSignatures {
     }
   }
 
+  /** Compiles a query, and can also run it. */
+  interface SchemaTask<T, X extends Exception> {
+    T runTask(IndexSchema schema) throws X;
+  }
+
   private final ObservedSchema observedSchema;
 
   private final Map<String, BytesRef> termsByName = new HashMap<>();
@@ -121,15 +126,14 @@ final class MappingSignatures {
    */
   <T> T recordDependencies(Set<BytesRef> terms, Function<IndexSchema, T> compiler) {
     Set<String> names = new HashSet<>();
-    T result = recordLookups(names, compiler);
+    T result = recordLookups(names, compiler::apply);
     names.forEach(name -> terms.add(findTerm(name)));
     return result;
   }
 
-  /** Runs {@code compiler} on a schema, and adds each name that it looks up to {@code names}. */
-  <T> T recordLookups(Set<String> names, Function<IndexSchema, T> compiler) {
-    return ScopedValue.where(LOOKUP_LISTENER, names::add)
-        .call(() -> compiler.apply(observedSchema));
+  /** Runs {@code task} on a schema, and adds each name that it looks up to {@code names}. */
+  <T, X extends Exception> T recordLookups(Set<String> names, SchemaTask<T, X> task) throws X {
+    return ScopedValue.where(LOOKUP_LISTENER, names::add).<T, X>call(() -> task.runTask(observedSchema));
   }
 
   /** Returns the term of a saved search that any change of the mapping or settings can affect. */

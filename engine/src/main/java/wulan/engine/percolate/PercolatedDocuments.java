@@ -30,6 +30,9 @@ import wulan.runtime.WulanException;
 import wulan.runtime.codec.RecordTrees;
 import wulan.runtime.memory.TaskMemory;
 import wulan.runtime.regex.StepBudget;
+import wulan.api.query.Query.MultiMatch;
+import wulan.api.query.Query.QueryString;
+import wulan.api.query.Query.SimpleQueryString;
 import wulan.state.mapping.FieldType;
 
 /**
@@ -275,11 +278,11 @@ final class PercolatedDocuments {
     if (names != null && names.isEmpty()) {
       return combineMatches(List.of(searchGroup(mappedGroup, saved, scored)));
     }
-    // A minimum can count the fields of a pattern.
-    boolean countsFields =
-        RecordTrees.containsRecord(
-            saved.getQuery(),
-            part -> part instanceof MatchOptions options && options.minimumShouldMatch() != null);
+    Matches mappedMatches = names == null ? tryMappedFields(saved, scored) : null;
+    if (mappedMatches != null) {
+      return mappedMatches;
+    }
+    boolean countsFields = RecordTrees.containsRecord(saved.getQuery(), PercolatedDocuments::canCountFields);
     List<Matches> matches = new ArrayList<>();
     for (MergedGroup merged : groups) {
       if (names != null
@@ -299,6 +302,40 @@ final class PercolatedDocuments {
       }
     }
     return combineMatches(matches);
+  }
+
+  /** The minimum of a query string can count the fields of a pattern. */
+  private static boolean canCountFields(Object part) {
+    MultiMatch match =
+        switch (part) {
+          case QueryString query -> query.match();
+          case SimpleQueryString query -> query.match();
+          default -> null;
+        };
+    return match != null && match.options().minimumShouldMatch() != null;
+  }
+
+  /**
+   * Runs {@code saved} once on all documents. Returns null if it fails, or if it looks up a name that
+   * finds a dynamic field of any document.
+   */
+  private @Nullable Matches tryMappedFields(SavedQuery saved, boolean scored) throws IOException {
+    Set<String> names = new HashSet<>();
+    Matches matches;
+    try {
+      matches =
+          MappingSignatures.getSignatures(indexSchema)
+              .recordLookups(
+                  names,
+                  schema -> searchGroup(new Group(schema, mappedGroup.slots, mappedGroup.documents), saved, scored));
+    } catch (WulanException failure) {
+      rethrowUnlessRequestError(failure);
+      return null;
+    }
+    return names.stream()
+            .allMatch(name -> groups.stream().allMatch(merged -> merged.fields.findDefinitions(name).isEmpty()))
+        ? combineMatches(List.of(matches))
+        : null;
   }
 
   private Matches searchGroup(Group group, SavedQuery saved, boolean scored) throws IOException {

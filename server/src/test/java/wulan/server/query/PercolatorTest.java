@@ -22,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import wulan.runtime.Json;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.server.TestCluster;
 
 /** A saved search matches a document exactly if the same search finds it. */
@@ -276,14 +277,34 @@ class PercolatorTest {
   }
 
   /** The score shows that the saved search runs once, on an index of both listings. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'simple_query_string':{'query':'bike'}}",
+        "{'multi_match':{'query':'bike','minimum_should_match':'75%'}}",
+        "{'bool':{'must':{'match':{'title':'bike'}},'filter':{'script':{'script':{'source':'!doc.containsKey(params.name)','params':{'name':'sold'}}}}}}"
+      })
+  void searchesListingsWithDifferentFieldsOfOneTypeTogether(String query) {
+    assertSearchedTogether(query);
+  }
+
   @Test
-  void searchesListingsWithDifferentFieldsOfOneTypeTogether() {
-    createIndex("shared", "'title':{'type':'text'}", "{'simple_query_string':{'query':'bike'}}");
+  @ExpectedToFail(
+      value = "The minimum of a query string can count fields, so each set of fields has its own search.",
+      withExceptions = AssertionError.class)
+  void searchesListingsTogetherWithTheMinimumOfAQueryString() {
+    assertSearchedTogether("{'simple_query_string':{'query':'bike','minimum_should_match':1}}");
+  }
+
+  /** The score shows whether both listings have supplied the statistics of one search. */
+  private void assertSearchedTogether(String query) {
+    String index = "shared" + query.hashCode();
+    createIndex(index, "'title':{'type':'text'}", query);
     String listings = "{'title':'bike','a':1},{'title':'red desk','%s':1}";
 
-    assertThat(searchListings("shared", listings.formatted("b"), "").at("/hits/hits"))
+    assertThat(searchListings(index, listings.formatted("b"), "").at("/hits/hits"))
         .hasSize(1)
-        .isEqualTo(searchListings("shared", listings.formatted("a"), "").at("/hits/hits"));
+        .isEqualTo(searchListings(index, listings.formatted("a"), "").at("/hits/hits"));
   }
 
   @Test
@@ -299,6 +320,10 @@ class PercolatorTest {
         "{'simple_query_string':{'query':'1','fields':['attr.*'],'minimum_should_match':'100%'}}",
         "{'multi_match':{'query':'red the','fields':['attr.*'],'type':'cross_fields','operator':'and'}}",
         "{'exists':{'field':'attr.a*'}}",
+        "{'multi_match':{'query':'red the 1','fields':['attr.*'],'lenient':true,'minimum_should_match':1}}",
+        "{'multi_match':{'query':'red the','fields':['attr.*'],'type':'cross_fields','minimum_should_match':2}}",
+        "{'multi_match':{'query':'red','fields':['attr.*'],'type':'most_fields','minimum_should_match':2}}",
+        "{'script':{'script':{'source':'!doc.containsKey(params.name)','params':{'name':'sold'}}}}",
         "{'script':{'script':{'source':'doc.containsKey(params.name)','params':{'name':'attr.b2'}}}}");
     Random random = new Random(1);
     List<String> values = List.of("1", "1", "2", "1.5", "'red'", "'the'", "null", "{'c':1}");
