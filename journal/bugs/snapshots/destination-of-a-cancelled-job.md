@@ -4,7 +4,7 @@
 
 **Cause.** A job that ended without a swap removed every trace of itself from its destination.
 
-**Fix.** That index keeps the phase `ABANDONED`. A restore that names it, or that would replace a closed index with it, fails unless it names the index and sets `partial`.
+**Fix.** That index keeps the phase `ABANDONED`. A restore that names it, or that would replace a closed index with it, fails unless it sets `partial`.
 
 | rejected option | reason |
 |---|---|

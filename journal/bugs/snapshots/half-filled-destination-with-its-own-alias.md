@@ -10,6 +10,6 @@ The tolerance for failovers does not apply to it: terms are wall-clock milliseco
 **Cost.** The restore of more indices reads the metadata of the whole snapshot once (not measured). A complete destination whose job began in the same millisecond as such a swap's needs its name and `partial`.
 
 **Second fix.** An aliased index whose terms are up to 100 above that first term is a destination after failovers, or the complete destination of a job that began up to 100 ms later. The snapshot has nothing that tells them apart, and omitting a complete index would lose data.
-So the restore fails, and names both remedies: exclude the index, or name it with `partial`.
+So the restore fails, and names both remedies: set `partial`, or exclude the index. That now holds for [every match of terms](restore-omitted-a-complete-index.md).
 
-**Test.** `IncompleteDestinationsTest.recognizesADestinationWhoseSwapFollowsTheStart` and `doubtsAnAliasedDestinationAfterAFailover`.
+**Test.** `IncompleteDestinationsTest.recognizesADestinationWhoseSwapFollowsTheStart`.

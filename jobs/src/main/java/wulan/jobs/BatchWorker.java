@@ -296,7 +296,7 @@ final class BatchWorker {
       IndexMetadata index =
           context.requireIndex(requireNonNullElse(job.destination(), stream.shardId().index()));
       ResolvedAliases aliases =
-          new JobScope(job, context.searches()::parseAliasFilter)
+          new JobScope(request.jobId(), job, context.searches()::parseAliasFilter)
               .resolveAliases(context.clusterView().getState(), index);
       context
           .documents()

@@ -25,16 +25,22 @@ import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexOptions;
 import wulan.state.index.IndexResolver;
 import wulan.state.index.IndexResolver.SearchTarget;
+import wulan.state.Credential;
+import wulan.state.job.Job;
 import wulan.state.index.IndexState;
 
 /** Compares what the names that a job writes to select now with what they did in its plan. */
-record JobScope(DocumentJob job, Function<JsonNode, Query> filterParser) {
-  /** Throws a 409 unless the names still select each document that the job can write. */
+record JobScope(long jobId, DocumentJob job, Function<JsonNode, Query> filterParser) {
+  /**
+   * Throws a 409 unless the names still select each document that the job can write, and a 403 if
+   * its credential can no longer read a source.
+   */
   void checkScope(ClusterState state) {
     if (job.destination() == null) {
       checkSources(state);
       return;
     }
+    checkReadAccess(state);
     IndexState destination = state.getIndex(job.destination());
     if (destination != null
         && job.parameters().action() instanceof JobAction.Copy copy
@@ -70,6 +76,26 @@ record JobScope(DocumentJob job, Function<JsonNode, Query> filterParser) {
     checkScope(state);
     List<String> names = index.aliases().keySet().stream().filter(this::writesThrough).toList();
     return names.isEmpty() ? null : new ResolvedAliases(state.version(), names);
+  }
+
+  /** The grants of a credential never change, but the aliases that they name can. */
+  private void checkReadAccess(ClusterState state) {
+    Job record = state.jobs().running().get(jobId);
+    Job.CredentialId id = record == null ? null : record.header().credential();
+    Credential credential = id == null ? null : state.credentials().get(id.name());
+    if (id == null || credential == null) {
+      return; // The master cancels the job of a deleted credential.
+    }
+    for (IndexUuid uuid : job.streams().stream().map(stream -> stream.shardId().index()).distinct().toList()) {
+      IndexState index = state.getIndex(uuid);
+      if (index != null && !credential.canReadAllDocuments(index.metadata())) {
+        throw new WulanException(
+            403,
+            "security_exception",
+            "credential [%s] can no longer read all documents of [%s], because an alias was removed or has got a filter"
+                .formatted(id.name(), job.parameters().scope().toIndexExpression()));
+      }
+    }
   }
 
   private boolean writesThrough(String alias) {

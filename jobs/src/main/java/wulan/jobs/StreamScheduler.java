@@ -144,7 +144,7 @@ final class StreamScheduler {
     if (state.version() == checkedStateVersion) {
       return;
     }
-    new JobScope(job, context.searches()::parseAliasFilter).checkScope(state);
+    new JobScope(jobId, job, context.searches()::parseAliasFilter).checkScope(state);
     historySums.forEach(
         (uuid, sum) -> {
           IndexState index = state.getIndex(uuid);

@@ -21,6 +21,7 @@ import wulan.state.node.NodeInfo;
 import wulan.state.settings.ClusterSettings;
 import wulan.state.shard.ShardCopy;
 import org.jspecify.annotations.Nullable;
+import wulan.state.backup.StagedIndex;
 import wulan.state.shard.ShardRouting;
 
 /**
@@ -118,7 +119,8 @@ public final class StateInvariants {
 
   /** Checks one change of an index; {@code after} is null for its deletion. */
   public static void checkBlocks(IndexMetadata before, @Nullable IndexMetadata after) {
-    boolean wasReadOnly = IndexBlock.READ_ONLY.isSet(before);
+    // The blocks of a staged index are those of its snapshot, and apply once it is installed.
+    boolean wasReadOnly = IndexBlock.READ_ONLY.isSet(before) && !before.name().equals(StagedIndex.formatName(before.uuid()));
     if (after == null) {
       checkCondition(
           !wasReadOnly, () -> "blocks: the read-only index [" + before.name() + "] is deleted");

@@ -53,6 +53,11 @@ class AbandonedDestinationTest {
 
     assertThat(cluster.sendExpecting(500, "POST", RESTORE_PATH, "{'indices':'*-2'}").toString())
         .contains("ended without a swap");
+    cluster.sendOk("POST", "/cars-2/_open", null);
+    cluster.sendOk("GET", "/_cluster/health/cars-2?wait_for_status=yellow", null);
+    cluster.sendOk("PUT", "/_snapshot/backups/later?wait_for_completion=true", null);
+    cluster.sendOk("POST", "/cars-2/_close", null);
+    cluster.sendExpecting(200, "POST", RESTORE_PATH.replace("failed", "later"), "{'indices':'cars-2'}");
   }
 
   @Test

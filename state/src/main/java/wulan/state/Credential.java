@@ -2,6 +2,8 @@ package wulan.state;
 
 import java.util.List;
 import wulan.runtime.codec.Since;
+import wulan.runtime.Wildcards;
+import wulan.state.index.IndexMetadata;
 import wulan.runtime.codec.TypeId;
 
 /**
@@ -25,4 +27,13 @@ public record Credential(String secretHash, List<Grant> grants) {
 
   /** A role on the indices and aliases whose names match {@code indexPattern}. */
   public record Grant(Role role, String indexPattern) {}
+
+  /** Returns whether a grant covers {@code index}, or one of its aliases that has no filter. */
+  public boolean canReadAllDocuments(IndexMetadata index) {
+    List<String> patterns =
+        grants.stream().filter(grant -> grant.role.compareTo(Role.READ) >= 0).map(Grant::indexPattern).toList();
+    return Wildcards.matchesAny(patterns, index.name())
+        || index.aliases().values().stream()
+            .anyMatch(alias -> alias.filter() == null && Wildcards.matchesAny(patterns, alias.name()));
+  }
 }

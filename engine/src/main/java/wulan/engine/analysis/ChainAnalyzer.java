@@ -15,6 +15,8 @@ import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.Tokenizer;
 import org.apache.lucene.analysis.miscellaneous.LimitTokenCountFilter;
+import static java.util.Objects.requireNonNull;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Character filters, a tokenizer and token filters, applied in that order. */
@@ -59,6 +61,7 @@ final class ChainAnalyzer extends Analyzer {
   private final boolean revealsSynonyms;
   private final Map<Marking, Analyzer> markingAnalyzers = new ConcurrentHashMap<>();
   private final Map<List<Stage<TokenStream>>, ChainAnalyzer> subchains = new ConcurrentHashMap<>();
+  private volatile @Nullable ChainAnalyzer indexVariant;
 
   ChainAnalyzer(
       List<Stage<Reader>> charFilters,
@@ -164,6 +167,35 @@ final class ChainAnalyzer extends Analyzer {
     return subchains.computeIfAbsent(
         tokenFilters.stream().map(stage -> requireNonNullElse(stage.graphStage(), stage)).toList(),
         this::withTokenFilters);
+  }
+
+  /** Returns whether a {@code synonym} filter has a synonym of several words. */
+  boolean hasFlatPhrases() {
+    return tokenFilters.stream().anyMatch(ChainAnalyzer::hasFlatPhrases);
+  }
+
+  private static boolean hasFlatPhrases(Stage<TokenStream> stage) {
+    Stage<TokenStream> graphStage = stage.graphStage();
+    return graphStage != null && graphStage.synonymPrefixes() != null;
+  }
+
+  /** Returns this analyzer with a graph and {@code flattening} for each such filter. */
+  ChainAnalyzer createIndexVariant(Stage<TokenStream> flattening) {
+    indexVariant =
+        withTokenFilters(
+            tokenFilters.stream()
+                .flatMap(
+                    stage ->
+                        hasFlatPhrases(stage)
+                            ? Stream.of(requireNonNull(stage.graphStage()), flattening)
+                            : Stream.of(stage))
+                .toList());
+    return indexVariant;
+  }
+
+  /** Returns whether {@code analyzer} is the result of {@link #createIndexVariant}. */
+  boolean isIndexedAs(Analyzer analyzer) {
+    return analyzer.equals(indexVariant);
   }
 
   /** Returns this analyzer with only its first {@code filterCount} token filters. */

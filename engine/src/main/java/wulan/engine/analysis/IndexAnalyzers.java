@@ -134,19 +134,10 @@ public final class IndexAnalyzers {
   private NamedAnalyzer createIndexAnalyzer(NamedAnalyzer base) {
     if (settings.analysisVersion() < 5
         || !(base.analyzer() instanceof ChainAnalyzer chain)
-        || chain.getTokenFilters().stream().noneMatch(IndexAnalyzers::sharesPositions)) {
+        || !chain.hasFlatPhrases()) {
       return base;
     }
-    ChainAnalyzer.Stage<TokenStream> flattening = createTokenStage(createInline("flatten_graph"), chain);
-    Analyzer analyzer =
-        chain.withTokenFilters(
-            chain.getTokenFilters().stream()
-                .flatMap(
-                    stage ->
-                        sharesPositions(stage)
-                            ? Stream.of(requireNonNull(stage.graphStage()), flattening)
-                            : Stream.of(stage))
-                .toList());
+    Analyzer analyzer = chain.createIndexVariant(createTokenStage(createInline("flatten_graph"), chain));
     return new NamedAnalyzer(
         base.name(),
         analyzer,
@@ -156,12 +147,6 @@ public final class IndexAnalyzers {
         base.expansionFactor(),
         false,
         base.positionIncrementGap());
-  }
-
-  /** Returns whether {@code stage} is a {@code synonym} filter with a synonym of several words. */
-  private static boolean sharesPositions(ChainAnalyzer.Stage<TokenStream> stage) {
-    ChainAnalyzer.Stage<TokenStream> graphStage = stage.graphStage();
-    return graphStage != null && graphStage.synonymPrefixes() != null;
   }
 
   /** Returns the analyzer that emits its input as one token. */

@@ -254,6 +254,7 @@ public final class IndexedText {
     if (expectsMatch == null) {
       expectsMatch =
           searchAnalyzer == indexAnalyzer
+              || (searchAnalyzer instanceof ChainAnalyzer chain && chain.isIndexedAs(indexAnalyzer))
               || (listReplacedOffsets(searchAnalyzer).equals(listReplacedOffsets(indexAnalyzer))
                   && matchesWithoutSynonyms());
     }

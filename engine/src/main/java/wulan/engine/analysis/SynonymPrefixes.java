@@ -52,8 +52,13 @@ final class SynonymPrefixes {
   private Map<String, Set<String>> buildTable() {
     Map<String, Set<String>> table = new HashMap<>();
     for (String synonym : SynonymRules.listSynonyms(options, ruleAnalyzer)) {
-      for (List<Token> tokens :
-          TokenGraph.analyzeDocument(ruleAnalyzer, "", synonym).getTokensByPosition().values()) {
+      TokenGraph graph;
+      try {
+        graph = TokenGraph.analyzeDocument(ruleAnalyzer, "", synonym);
+      } catch (IllegalArgumentException _) {
+        continue; // A lenient filter has skipped this synonym too.
+      }
+      for (List<Token> tokens : graph.getTokensByPosition().values()) {
         Token token = tokens.getFirst();
         if (token.startOffset() > 0) {
           table

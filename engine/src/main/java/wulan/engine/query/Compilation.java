@@ -138,7 +138,7 @@ final class Compilation {
 
   /** Counts one leaf query against the clause limit. */
   void countLeaf() {
-    if (++leafCount > IndexSearcher.getMaxClauseCount()) {
+    if (++leafCount > compiler.getMaxLeafCount()) {
       throw new IndexSearcher.TooManyClauses();
     }
   }

@@ -33,6 +33,8 @@ import wulan.state.mapping.DateMath;
  * which the caller excludes.
  */
 public final class QueryCompiler {
+  private static final int UNVALIDATED_CLAUSE_FACTOR = 32;
+
   /** Each script is a class, and has caches on each thread that runs it. */
   private static final int MAX_SCRIPT_COUNT = 128;
 
@@ -97,6 +99,12 @@ public final class QueryCompiler {
   public QueryCompiler setValidatedSchema(IndexSchema newValidatedSchema) {
     validatedSchema = newValidatedSchema;
     return this;
+  }
+
+  /** Further fields multiply the clauses of a saved search, which its write could not foresee. */
+  int getMaxLeafCount() {
+    boolean hasFurtherFields = validatedSchema != null && !validatedSchema.equals(schema);
+    return IndexSearcher.getMaxClauseCount() * (hasFurtherFields ? UNVALIDATED_CLAUSE_FACTOR : 1);
   }
 
   /** Returns whether {@code field} is absent from the schema of {@link #setValidatedSchema}. */

@@ -15,6 +15,10 @@ import org.apache.lucene.search.TwoPhaseIterator;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.index.SegmentReader;
 import wulan.engine.query.QueryCompiler;
+import org.apache.lucene.search.BoostQuery;
+import org.apache.lucene.search.ConstantScoreQuery;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.BooleanClause;
 import wulan.engine.store.tail.TailIndex;
 
 /**
@@ -56,6 +60,34 @@ public final class HeapDocuments {
   }
 
   /**
+   * Omits the searcher's count of nested clauses, because the compiler has its own limit. Nested
+   * disjunctions stay nested if one query cannot hold all of their clauses.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  private Query rewriteQuery(Query original) throws IOException {
+    Query query = original;
+    try {
+      for (Query next = query.rewrite(searcher); next != query; next = query.rewrite(searcher)) {
+        query = next;
+      }
+      return query;
+    } catch (IndexSearcher.TooManyClauses exception) {
+      return switch (query) {
+        case BoostQuery boosted -> new BoostQuery(rewriteQuery(boosted.getQuery()), boosted.getBoost());
+        case ConstantScoreQuery constant -> new ConstantScoreQuery(rewriteQuery(constant.getQuery()));
+        case BooleanQuery bool -> {
+          BooleanQuery.Builder builder = new BooleanQuery.Builder().setMinimumNumberShouldMatch(bool.getMinimumNumberShouldMatch());
+          for (BooleanClause clause : bool) {
+            builder.add(rewriteQuery(clause.query()), clause.occur());
+          }
+          yield builder.build();
+        }
+        default -> throw exception;
+      };
+    }
+  }
+
+  /**
    * Passes the slots that {@code query} matches to {@code consumer}, in order. Returns their
    * highest score, or 0 unless {@code scored}.
    */
@@ -63,7 +95,7 @@ public final class HeapDocuments {
     try {
       ScoreMode mode = scored ? ScoreMode.COMPLETE : ScoreMode.COMPLETE_NO_SCORES;
       Scorer scorer =
-          searcher.createWeight(searcher.rewrite(query), mode, 1).scorer(reader.getContext());
+          searcher.createWeight(rewriteQuery(query), mode, 1).scorer(reader.getContext());
       if (scorer == null) {
         return 0;
       }

@@ -189,6 +189,7 @@ class OwnTextTest {
       stop unique_stem          | stop graph unique_stem      | phrase | cover for sofa               | cover for couch              | cover sofa
       compounds                 | flat compounds              | and    | case hp                      | hp case                      | case
       shingle                   | graph shingle               | and    | big sofa bed                 | bed and big sofa             | big bed
+      keyword_repeat word_delimiter bigrams flat | keyword_repeat word_delimiter bigrams flat | phrase | usb c | usb c                   | red
       graph                     | graph                       | phrase | usb c charger                | new usb c charger            | usb c wall charger
       prefixes long             | graph prefixes long         | and    | wooden chair                 | wooden chair                 | steel chair
       lowercase                 | forked                      | and    | big hp case                  | big hp case                  | big case
@@ -220,8 +221,9 @@ class OwnTextTest {
             createDefinition(splitWords(indexFilters), splitWords(searchFilters), "text"),
             Stream.concat(expectedTitles.stream(), Stream.of(otherTitle)).toList())) {
       String query = QUERIES.get(queryType.equals("phrase") ? 0 : 4).formatted(text);
+      JsonNode response = runSearch(indices, query);
 
-      assertThat(listIds(runSearch(indices, query))).isEqualTo(expectedTitles);
+      assertThat(listIds(response)).as("%s", response).isEqualTo(expectedTitles);
     }
   }
 

@@ -170,12 +170,15 @@ final class SwapTransitions {
       if (index == null) {
         continue;
       }
-      if (phase == Phase.FILLING
-          && Feature.ABANDONED_DESTINATIONS.isEnabled(builder.getState().formatVersion())) {
-        changePhase(builder, index.metadata(), Phase.ABANDONED);
-      } else {
-        builder.applyChange(new StateChange.PutIndex(index.metadata().withSwap(null)));
-      }
+      IndexSwap swap = requireNonNull(index.metadata().swap());
+      Phase outcome =
+          phase == Phase.FILLING ? Phase.ABANDONED : phase == Phase.OPENING ? Phase.FILLED : null;
+      builder.applyChange(
+          new StateChange.PutIndex(
+              index.metadata().withSwap(
+                  outcome != null && Feature.DESTINATION_OUTCOMES.isEnabled(builder.getState().formatVersion())
+                      ? new IndexSwap(swap.jobId(), outcome, swap.version(), swap.minPrimaryTerm())
+                      : null)));
     }
   }
 
@@ -194,9 +197,7 @@ final class SwapTransitions {
       throw createCopyShortage(source.metadata(), destination, requiredCount);
     }
     for (IndexMetadata index : List.of(source.metadata(), destination)) {
-      if (index.swap() != null
-          && !IndexSwap.hasPhase(index, Phase.REPLACED)
-          && !IndexSwap.hasPhase(index, Phase.ABANDONED)) {
+      if (IndexSwap.isInProgress(index)) {
         throw WulanException.createIllegalArgument(
             "index [" + index.name() + "] is part of another live reindex");
       }

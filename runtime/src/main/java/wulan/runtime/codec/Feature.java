@@ -53,8 +53,8 @@ public enum Feature {
   /** An index states that no live reindex has given it a record of format version 3. */
   STAMPED_INDICES(5),
 
-  /** The destination of a live reindex records that the job has ended without a swap. */
-  ABANDONED_DESTINATIONS(5),
+  /** The destination of a live reindex records how the job has ended. */
+  DESTINATION_OUTCOMES(5),
 
   /** The elected master can ask a silent node when it last renewed its lease. */
   RENEWAL_QUERIES(5),

@@ -296,6 +296,23 @@ class PercolatorTest {
     assertSearchedTogether("{'simple_query_string':{'query':'bike','minimum_should_match':1}}");
   }
 
+  @Test
+  void matchesAListingWhoseUnmappedFieldsMultiplyTheClausesBeyondTheLimit() {
+    String words = IntStream.range(0, 20).mapToObj(number -> "word" + number).collect(Collectors.joining(" "));
+    createIndex(
+        "attributes",
+        "'title':{'type':'text'}",
+        "{'simple_query_string':{'query':'" + words + "'}}",
+        "{'simple_query_string':{'query':'" + words + "','default_operator':'and'}}",
+        "{'match':{'title':'bike'}}",
+        "{'bool':{'filter':{'query_string':{'query':'" + words + "'}}}}",
+        "{'bool':{'must_not':{'simple_query_string':{'query':'" + words + "'}}}}",
+        "{'multi_match':{'query':'" + words + "','type':'most_fields','boost':2}}");
+    String attributes = IntStream.range(0, 100).mapToObj("'a%d':'red'"::formatted).collect(Collectors.joining(","));
+
+    assertThat(percolate("attributes", "{'title':'bike','note':'word7'," + attributes + "}")).containsExactlyInAnyOrder("0", "2", "3", "5");
+  }
+
   /** The score shows whether both listings have supplied the statistics of one search. */
   private void assertSearchedTogether(String query) {
     String index = "shared" + query.hashCode();

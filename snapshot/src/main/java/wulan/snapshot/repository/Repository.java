@@ -135,7 +135,7 @@ public record Repository(RepositoryDefinition definition, BlobStore store, int f
           contentName,
           member.getKey(),
           new IndexContent(
-              index == null ? null : member.getValue().combineMetadata(index.metadata()), shards));
+              index == null ? null : member.getValue().combineMetadata(index.metadata()), shards, true));
     }
     if (run.spec().includeGlobalState()) {
       writeRecord(
@@ -252,7 +252,7 @@ public record Repository(RepositoryDefinition definition, BlobStore store, int f
           RepositoryFormat.INDEX,
           content,
           formatVersion);
-      sharedContent = new IndexContent(null, content.shards());
+      sharedContent = new IndexContent(null, content.shards(), false);
     }
     writeRecord(
         RepositoryFormat.formatIndexName(contentName, index),

@@ -23,6 +23,7 @@ import wulan.state.backup.ShardOutcome;
 import wulan.state.encoding.SharedValueReader;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.Template;
+import wulan.runtime.codec.Since;
 import wulan.state.settings.Settings;
 
 /**
@@ -61,8 +62,10 @@ public final class RepositoryFormat {
    *
    * @param metadata null if the index was deleted while the snapshot ran, or if the blob {@link
    *     #formatMetadataName} has the complete record
+   * @param statesOutcomes whether the metadata shows the outcome of a live reindex into the index.
+   *     It is false before format version 5
    */
-  public record IndexContent(@Nullable IndexMetadata metadata, List<ShardOutcome> shards) {}
+  public record IndexContent(@Nullable IndexMetadata metadata, List<ShardOutcome> shards, @Since(value = 5, droppable = true) boolean statesOutcomes) {}
 
   /** The persistent cluster settings and the templates of a snapshot. */
   public record GlobalContent(Settings settings, List<Template> templates) {}

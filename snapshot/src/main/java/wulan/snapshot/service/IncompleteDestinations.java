@@ -12,6 +12,7 @@ import wulan.snapshot.repository.SnapshotEntry;
 import wulan.state.backup.ShardOutcome;
 import wulan.state.index.IndexMetadata;
 import wulan.state.job.IndexSwap;
+import static java.util.Objects.requireNonNull;
 import wulan.state.job.IndexSwap.Phase;
 
 /**
@@ -48,36 +49,31 @@ final class IncompleteDestinations {
   }
 
   /**
-   * A job that has ended during the snapshot has left its record only on its source. The
-   * destination has the job's first primary term, or a later one after a failover. An index with an
-   * alias can also be the complete destination of a job that began just after that one.
+   * Before format version 5, a job that has ended during the snapshot has left its record only on
+   * its source. The destination has the job's first primary term, or a later one after a failover.
+   * But so has the complete destination of a job that began at about the same time.
    */
-  Completeness assessIndex(IndexMetadata metadata, List<ShardOutcome> shards) throws IOException {
-    IndexSwap swap = metadata.swap();
+  Completeness assessIndex(IndexContent content) throws IOException {
+    IndexSwap swap = requireNonNull(content.metadata()).swap();
+    List<ShardOutcome> shards = content.shards();
     if (swap != null && swap.phase() == Phase.FILLING) {
       return Completeness.INCOMPLETE;
-    } else if (swap != null && swap.phase() == Phase.OPENING) {
-      return swap.version() > entry.startVersion()
-          ? Completeness.INCOMPLETE
-          : Completeness.COMPLETE;
+    } else if (swap != null && (swap.phase() == Phase.OPENING || swap.phase() == Phase.FILLED)) {
+      return swap.version() > entry.startVersion() ? Completeness.INCOMPLETE : Completeness.COMPLETE;
     } else if (swap != null && swap.phase() == Phase.ABANDONED) {
       return Completeness.ABANDONED;
-    } else if (shards.stream().allMatch(shard -> shard.lastTerm() <= MAX_TERM_DISTANCE)) {
+    } else if (content.statesOutcomes() || shards.stream().allMatch(shard -> shard.lastTerm() <= MAX_TERM_DISTANCE)) {
       return Completeness.COMPLETE;
     }
-    Completeness completeness = Completeness.COMPLETE;
     for (IndexSwap later : listLaterSwaps()) {
       for (ShardOutcome shard : shards) {
         long distance = shard.lastTerm() - later.minPrimaryTerm();
         if (distance >= 0 && distance <= MAX_TERM_DISTANCE) {
-          if (distance == 0 || metadata.aliases().isEmpty()) {
-            return Completeness.INCOMPLETE;
-          }
-          completeness = Completeness.UNKNOWN;
+          return Completeness.UNKNOWN;
         }
       }
     }
-    return completeness;
+    return Completeness.COMPLETE;
   }
 
   /** Returns the swaps that have replaced an index of the snapshot after its start. */

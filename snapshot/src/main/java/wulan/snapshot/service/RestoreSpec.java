@@ -94,19 +94,16 @@ public record RestoreSpec(
       IndexMetadata metadata =
           defineIndex(content.metadata(), new IndexUuid(Ids.generateId(random)));
       boolean isNamed = requiredNames.contains(index.name());
-      Completeness completeness =
-          isNamed && partial
-              ? Completeness.COMPLETE
-              : incompleteDestinations.assessIndex(content.metadata(), content.shards());
+      Completeness completeness = incompleteDestinations.assessIndex(content);
       if (completeness == Completeness.INCOMPLETE && !isNamed) {
         continue;
       }
-      String doubt =
+      String doubt = partial ? null :
           describeDoubt(completeness, isNamed || state.getIndex(metadata.name()) != null);
       if (doubt != null) {
         throw createFailure(
             repository,
-            "index [%s] %s; exclude it and restore that job's source, or name it in [indices] and set partial=true to get the documents that it had"
+            "index [%s] %s; set partial=true to get the documents that it had, or exclude it if another index has all of them"
                 .formatted(index.name(), doubt));
       }
       if (indices.put(metadata.name(), metadata) != null) {

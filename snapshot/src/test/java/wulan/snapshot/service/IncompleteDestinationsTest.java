@@ -29,41 +29,40 @@ class IncompleteDestinationsTest {
   /** The phases are those at the end of the snapshot, and began in {@code swapVersion}. */
   @ParameterizedTest
   @CsvSource({
-    "FOLLOWED, FILLING, 40, 0, true",
-    "REPLACED, OPENING, 51, 0, true",
-    "REPLACED, OPENING, 50, 0, false",
-    "REPLACED, , 51, 0, true",
-    "REPLACED, , 51, 2, true",
-    "REPLACED, , 50, 2, false",
-    "REPLACED, , 51, -1, false",
-    "REPLACED, , 51, 5000, false"
+    "FOLLOWED, FILLING, 40, 0, INCOMPLETE",
+    "REPLACED, OPENING, 51, 0, INCOMPLETE",
+    "REPLACED, OPENING, 50, 0, COMPLETE",
+    "REPLACED, FILLED, 51, 0, INCOMPLETE",
+    "REPLACED, FILLED, 50, 0, COMPLETE",
+    "REPLACED, , 51, 0, UNKNOWN",
+    "REPLACED, , 51, 2, UNKNOWN",
+    "REPLACED, , 50, 2, COMPLETE",
+    "REPLACED, , 51, -1, COMPLETE",
+    "REPLACED, , 51, 5000, COMPLETE"
   })
   void recognizesADestinationWhoseSwapFollowsTheStart(
-      Phase sourcePhase, Phase phase, long swapVersion, long termDistance, boolean expected)
+      Phase sourcePhase, Phase phase, long swapVersion, long termDistance, Completeness expected)
       throws IOException {
     IndexMetadata source = createIndex(1, new IndexSwap(7, sourcePhase, swapVersion, FIRST_TERM));
     IndexMetadata destination =
         createIndex(2, phase == null ? null : new IndexSwap(7, phase, swapVersion, FIRST_TERM));
     IncompleteDestinations destinations = createDestinations(source);
-
-    Completeness completeness = expected ? Completeness.INCOMPLETE : Completeness.COMPLETE;
     List<ShardOutcome> shards = createShards(FIRST_TERM + termDistance);
-    assertThat(destinations.assessIndex(destination, shards)).isEqualTo(completeness);
-    if (termDistance == 0 || !expected) {
-      assertThat(destinations.assessIndex(addAlias(destination), shards)).isEqualTo(completeness);
+
+    for (IndexMetadata index : List.of(destination, addAlias(destination))) {
+      assertThat(destinations.assessIndex(new IndexContent(index, shards, false))).isEqualTo(expected);
     }
-    assertThat(destinations.assessIndex(source, createShards(1))).isEqualTo(Completeness.COMPLETE);
+    assertThat(destinations.assessIndex(new IndexContent(source, createShards(1), false))).isEqualTo(Completeness.COMPLETE);
   }
 
-  /** Its term is also that of the complete destination of a job that began 1 ms later. */
+  /** Jobs that start in one batch of the master have the same first term. */
   @Test
-  void doubtsAnAliasedDestinationAfterAFailover() throws IOException {
+  void comparesNoTermsInASnapshotThatStatesTheOutcomes() throws IOException {
     IncompleteDestinations destinations =
         createDestinations(createIndex(1, new IndexSwap(7, Phase.REPLACED, 51, FIRST_TERM)));
 
-    assertThat(
-            destinations.assessIndex(addAlias(createIndex(2, null)), createShards(FIRST_TERM + 1)))
-        .isEqualTo(Completeness.UNKNOWN);
+    assertThat(destinations.assessIndex(new IndexContent(createIndex(2, null), createShards(FIRST_TERM), true)))
+        .isEqualTo(Completeness.COMPLETE);
   }
 
   private static IncompleteDestinations createDestinations(IndexMetadata source) {
@@ -83,7 +82,7 @@ class IncompleteDestinationsTest {
             indices,
             null,
             0),
-        _ -> new IndexContent(source, List.of()));
+        _ -> new IndexContent(source, List.of(), false));
   }
 
   private static IndexMetadata addAlias(IndexMetadata index) {

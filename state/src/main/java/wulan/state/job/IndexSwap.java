@@ -39,12 +39,26 @@ public record IndexSwap(long jobId, Phase phase, long version, long minPrimaryTe
     /** The job has ended without a swap. The index takes writes, and only a restore reads this. */
     @TypeId(5)
     @Since(5)
-    ABANDONED
+    ABANDONED,
+    /** The job has ended after its swap, whose version stays. Only a restore reads this. */
+    @TypeId(6)
+    @Since(5)
+    FILLED
   }
 
   public static boolean hasPhase(IndexMetadata index, Phase phase) {
     IndexSwap swap = index.swap();
     return swap != null && swap.phase == phase;
+  }
+
+  /** Returns whether {@code index} is the source or the destination of a running live reindex. */
+  public static boolean isInProgress(IndexMetadata index) {
+    IndexSwap swap = index.swap();
+    return swap != null
+        && switch (swap.phase) {
+          case FOLLOWED, HELD, FILLING, OPENING -> true;
+          case REPLACED, ABANDONED, FILLED -> false;
+        };
   }
 
   /** Returns the source or the destination of {@code job} if it is in {@code phase}, or null. */
