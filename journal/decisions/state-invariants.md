@@ -2,7 +2,7 @@
 
 **Problem.** Several bugs (O3, O6, C7) committed a state that broke a rule, because the rule was checked on one path, or on an outdated state.
 
-**Decision.** `StateInvariants` checks every committed version in the simulator, in scripted scenarios and in random runs. The state changes only with a version, so that covers every step.
+**Decision.** `InvariantChecker` applies `StateInvariants` to every committed version in the simulator, in scripted scenarios and in random runs. The state changes only with a version, so that covers every step.
 
 | subject | rule |
 |---|---|
@@ -13,7 +13,24 @@
 
 **A wrong guess.** The copy limit and the zones looked like properties of one state. They are properties of a change: a forgotten node lowers the limit, a returning zone lowers the share, and a restore can replace `cluster.zones`.
 
-**Not on the master.** The copy limit sums over all indices, and a zone's share counts all nodes, so neither costs time in proportion to the change without further counters in the state. The alias rule does, and `AliasUpdate.validateAliases` already applies it on the master to the changed names.
-A violation in a reconciliation also has no request to refuse, and dropping that version would block the failovers in it. No cost was measured.
+**On the master.** We first kept the rules out of the master, because the copy limit sums over all indices and a zone's share counts all nodes. But only a change that adds copies needs those sums.
+So the master applies the same `StateInvariants` to the changes of each request, and refuses a violation with a 500. Each rule is one for a change, so old data that breaks one still opens, and can be repaired.
 
-**Limit.** A rule is tested only as far as the workloads reach it. `StateInvariantsTest` shows that the checks fail on bad states.
+| changes | on a violation |
+|---|---|
+| a request of a client, a job or a snapshot | It is refused, and nothing changes. |
+| the conditional requests of nodes: joins, shard failures, recoveries | They are not checked, so no failover is refused. |
+| a reconciliation | The rules for indices are checked, and a violation is logged and counted as a component failure. The components have read each other's changes, and discarding them would restart the timers of a failover. |
+
+The check took this long on 400 nodes with 24,000 copies, as the median of 1,000 warm calls on exclusive cores:
+
+| change | 10 indices | 12,000 indices |
+|---|---|---|
+| an alias | 11 µs | 5 µs |
+| a new index | 16 µs | 510 µs |
+| a reconciliation of all 12,000 shards | 54 µs | 97 µs |
+| one request that changes all 12,000 shards | 5 ms | 11 ms |
+
+The server's tests found one rule too strict, which the simulator had never reached: a staged index of a restore can be deleted although it is read-only.
+
+**Limit.** A rule is tested only as far as the workloads reach it. `InvariantCheckerTest` and `MasterInvariantsTest` show that the checks fail on bad states.
