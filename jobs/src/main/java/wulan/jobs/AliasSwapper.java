@@ -268,10 +268,20 @@ final class AliasSwapper {
                         callback,
                         summaries -> {
                           streams.checkIndices();
+                          checkDroppedFields();
                           compareCounts.accept(
                               countDocuments(summaries, swap.source()),
                               countDocuments(summaries, swap.destination()));
                         }))));
+  }
+
+  /** The master lifts the hold if a filter changes after the state that this check has seen. */
+  private void checkDroppedFields() {
+    JobAction.Mirror mirror = (JobAction.Mirror) context.getDefinition(job).parameters().action();
+    DroppedFields.checkAliases(
+        context.requireIndex(swap.source()),
+        mirror.sourceFilter(),
+        context.searches()::parseAliasFilter);
   }
 
   private static long countDocuments(

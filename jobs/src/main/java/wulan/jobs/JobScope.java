@@ -19,15 +19,15 @@ import wulan.runtime.ShardId;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
+import wulan.state.Credential;
 import wulan.state.index.Alias;
 import wulan.state.index.DocumentRouting;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexOptions;
 import wulan.state.index.IndexResolver;
 import wulan.state.index.IndexResolver.SearchTarget;
-import wulan.state.Credential;
-import wulan.state.job.Job;
 import wulan.state.index.IndexState;
+import wulan.state.job.Job;
 
 /** Compares what the names that a job writes to select now with what they did in its plan. */
 record JobScope(long jobId, DocumentJob job, Function<JsonNode, Query> filterParser) {
@@ -86,7 +86,8 @@ record JobScope(long jobId, DocumentJob job, Function<JsonNode, Query> filterPar
     if (id == null || credential == null) {
       return; // The master cancels the job of a deleted credential.
     }
-    for (IndexUuid uuid : job.streams().stream().map(stream -> stream.shardId().index()).distinct().toList()) {
+    for (IndexUuid uuid :
+        job.streams().stream().map(stream -> stream.shardId().index()).distinct().toList()) {
       IndexState index = state.getIndex(uuid);
       if (index != null && !credential.canReadAllDocuments(index.metadata())) {
         throw new WulanException(

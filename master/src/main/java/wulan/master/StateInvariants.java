@@ -6,11 +6,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
 import wulan.runtime.Wildcards;
 import wulan.state.ClusterState;
 import wulan.state.StateChange;
+import wulan.state.backup.StagedIndex;
 import wulan.state.index.Alias;
 import wulan.state.index.IndexBlock;
 import wulan.state.index.IndexMetadata;
@@ -20,8 +22,6 @@ import wulan.state.job.IndexSwap;
 import wulan.state.node.NodeInfo;
 import wulan.state.settings.ClusterSettings;
 import wulan.state.shard.ShardCopy;
-import org.jspecify.annotations.Nullable;
-import wulan.state.backup.StagedIndex;
 import wulan.state.shard.ShardRouting;
 
 /**
@@ -36,13 +36,15 @@ public final class StateInvariants {
   private StateInvariants() {}
 
   /** Checks all rules for {@code changes}, which lead from {@code before} to {@code after}. */
-  public static void checkChanges(ClusterState before, List<StateChange> changes, ClusterState after) {
+  public static void checkChanges(
+      ClusterState before, List<StateChange> changes, ClusterState after) {
     checkIndexChanges(before, changes, after);
     changes.forEach(change -> checkZones(before, change));
   }
 
   /** As {@link #checkChanges}, without the rules of {@link #checkZones}. */
-  public static void checkIndexChanges(ClusterState before, List<StateChange> changes, ClusterState after) {
+  public static void checkIndexChanges(
+      ClusterState before, List<StateChange> changes, ClusterState after) {
     Set<IndexUuid> changedIndices = new LinkedHashSet<>();
     for (StateChange change : changes) {
       if (change instanceof StateChange.PutIndex(IndexMetadata index)) {
@@ -67,7 +69,8 @@ public final class StateInvariants {
           IndexState owner = before.getIndex(current.name());
           checkCondition(
               uuid.equals(after.indexNames().get(current.name()))
-                  && (owner == null || !hasName(findMetadata(after, owner.metadata().uuid()), current.name())),
+                  && (owner == null
+                      || !hasName(findMetadata(after, owner.metadata().uuid()), current.name())),
               () -> "aliases: several indices have the name [" + current.name() + "]");
         }
         for (Alias alias : current.aliases().values()) {
@@ -84,7 +87,9 @@ public final class StateInvariants {
     checkCopyLimit(before, addedCopyCount, after);
   }
 
-  /** Checks the rules for the zones of one change, which is about to be applied to {@code state}. */
+  /**
+   * Checks the rules for the zones of one change, which is about to be applied to {@code state}.
+   */
   public static void checkZones(ClusterState state, StateChange change) {
     if (change instanceof StateChange.PutNode(NodeInfo node)) {
       checkDeclaredZone(state, node);
@@ -108,7 +113,9 @@ public final class StateInvariants {
         () -> "aliases: [" + name + "] has several write indices");
   }
 
-  /** A lower limit or a forgotten node can leave more copies than the limit, but no addition can. */
+  /**
+   * A lower limit or a forgotten node can leave more copies than the limit, but no addition can.
+   */
   public static void checkCopyLimit(ClusterState before, long addedCount, ClusterState after) {
     checkCondition(
         addedCount <= 0
@@ -120,7 +127,9 @@ public final class StateInvariants {
   /** Checks one change of an index; {@code after} is null for its deletion. */
   public static void checkBlocks(IndexMetadata before, @Nullable IndexMetadata after) {
     // The blocks of a staged index are those of its snapshot, and apply once it is installed.
-    boolean wasReadOnly = IndexBlock.READ_ONLY.isSet(before) && !before.name().equals(StagedIndex.formatName(before.uuid()));
+    boolean wasReadOnly =
+        IndexBlock.READ_ONLY.isSet(before)
+            && !before.name().equals(StagedIndex.formatName(before.uuid()));
     if (after == null) {
       checkCondition(
           !wasReadOnly, () -> "blocks: the read-only index [" + before.name() + "] is deleted");
@@ -131,12 +140,15 @@ public final class StateInvariants {
             || (IndexBlock.WRITE.isSet(after) && after.aliases().isEmpty()),
         () -> "blocks: the replaced index [" + after.name() + "] takes writes or has an alias");
     checkCondition(
-        !wasReadOnly || !IndexBlock.READ_ONLY.isSet(after) || before.aliases().equals(after.aliases()),
+        !wasReadOnly
+            || !IndexBlock.READ_ONLY.isSet(after)
+            || before.aliases().equals(after.aliases()),
         () -> "blocks: the aliases of the read-only index [" + after.name() + "] change");
   }
 
   /** Checks a {@code destination} that has the blocks of the moment in which it gets the alias. */
-  public static void checkInheritedBlocks(@Nullable IndexMetadata source, IndexMetadata destination) {
+  public static void checkInheritedBlocks(
+      @Nullable IndexMetadata source, IndexMetadata destination) {
     checkCondition(
         source != null
             && INHERITED_BLOCKS.stream()
@@ -144,7 +156,8 @@ public final class StateInvariants {
         () -> "blocks: [" + destination.name() + "] lacks a block of the index that it replaces");
   }
 
-  public static boolean entersPhase(IndexMetadata before, IndexMetadata after, IndexSwap.Phase phase) {
+  public static boolean entersPhase(
+      IndexMetadata before, IndexMetadata after, IndexSwap.Phase phase) {
     return IndexSwap.hasPhase(after, phase) && !IndexSwap.hasPhase(before, phase);
   }
 
@@ -153,7 +166,9 @@ public final class StateInvariants {
     long jobId = requireNonNull(destination.swap()).jobId();
     return state.indices().values().stream()
         .map(IndexState::metadata)
-        .filter(index -> IndexSwap.retainsTombstones(index) && requireNonNull(index.swap()).jobId() == jobId)
+        .filter(
+            index ->
+                IndexSwap.retainsTombstones(index) && requireNonNull(index.swap()).jobId() == jobId)
         .findAny()
         .orElse(null);
   }

@@ -57,7 +57,8 @@ class AbandonedDestinationTest {
     cluster.sendOk("GET", "/_cluster/health/cars-2?wait_for_status=yellow", null);
     cluster.sendOk("PUT", "/_snapshot/backups/later?wait_for_completion=true", null);
     cluster.sendOk("POST", "/cars-2/_close", null);
-    cluster.sendExpecting(200, "POST", RESTORE_PATH.replace("failed", "later"), "{'indices':'cars-2'}");
+    cluster.sendExpecting(
+        200, "POST", RESTORE_PATH.replace("failed", "later"), "{'indices':'cars-2'}");
   }
 
   @Test

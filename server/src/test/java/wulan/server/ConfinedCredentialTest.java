@@ -10,9 +10,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import wulan.api.page.PageCursor;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import wulan.api.page.PageCursor;
 import wulan.server.launcher.NodeClient;
 
 /**
@@ -114,28 +114,67 @@ class ConfinedCredentialTest extends SecureClusterFixture {
   @ValueSource(strings = {"PUT", "DELETE"})
   void endsAReindexWhoseSourceAliasIsFilteredOrRemoved(String method) throws Exception {
     startCluster(1);
-    sendRequest(adminCredential, "PUT", "/listings", "{\"settings\":{\"number_of_shards\":1},\"aliases\":{\"partner\":{}}}");
+    sendRequest(
+        adminCredential,
+        "PUT",
+        "/listings",
+        "{\"settings\":{\"number_of_shards\":1},\"aliases\":{\"partner\":{}}}");
     for (int id = 0; id < 4; id++) {
       sendRequest(adminCredential, "PUT", "/listings/_doc/" + id, "{\"seller\":\"other\"}");
     }
     List<String> tasks = new ArrayList<>();
     for (String grant : List.of("partner", "*")) {
       String name = "export-" + tasks.size();
-      String key = createCredential(name, "{\"read\":[\"%s\"],\"write\":[\"%s\"]}".formatted(grant, name));
-      String body = "{\"source\":{\"index\":\"partner\",\"size\":1},\"dest\":{\"index\":\"" + name + "\"}}";
-      tasks.add(sendRequest(key, "POST", "/_reindex?wait_for_completion=false&requests_per_second=0.001", body).body().path("task").asText());
+      String key =
+          createCredential(name, "{\"read\":[\"%s\"],\"write\":[\"%s\"]}".formatted(grant, name));
+      String body =
+          "{\"source\":{\"index\":\"partner\",\"size\":1},\"dest\":{\"index\":\"" + name + "\"}}";
+      tasks.add(
+          sendRequest(
+                  key,
+                  "POST",
+                  "/_reindex?wait_for_completion=false&requests_per_second=0.001",
+                  body)
+              .body()
+              .path("task")
+              .asText());
     }
 
-    sendRequest(adminCredential, method, "/listings/_alias/partner", method.equals("PUT") ? "{\"filter\":{\"term\":{\"seller\":\"own\"}}}" : null);
+    sendRequest(
+        adminCredential,
+        method,
+        "/listings/_alias/partner",
+        method.equals("PUT") ? "{\"filter\":{\"term\":{\"seller\":\"own\"}}}" : null);
 
     List<String> outcomes = new ArrayList<>();
     for (String task : tasks) {
-      sendRequest(adminCredential, "POST", "/_reindex/" + task + "/_rethrottle?requests_per_second=-1", null);
-      outcomes.add(sendRequest(adminCredential, "GET", "/_tasks/" + task + "?wait_for_completion&timeout=90s", null).body().toString());
+      sendRequest(
+          adminCredential,
+          "POST",
+          "/_reindex/" + task + "/_rethrottle?requests_per_second=-1",
+          null);
+      outcomes.add(
+          sendRequest(
+                  adminCredential,
+                  "GET",
+                  "/_tasks/" + task + "?wait_for_completion&timeout=90s",
+                  null)
+              .body()
+              .toString());
     }
     assertThat(outcomes.getFirst()).contains("can no longer read");
-    assertThat(sendRequest(adminCredential, "GET", "/export-0/_count", null).body().path("count").asInt()).isLessThan(2);
-    assertThat(sendRequest(adminCredential, "GET", "/export-1/_count", null).body().path("count").asInt()).isEqualTo(4);
+    assertThat(
+            sendRequest(adminCredential, "GET", "/export-0/_count", null)
+                .body()
+                .path("count")
+                .asInt())
+        .isLessThan(2);
+    assertThat(
+            sendRequest(adminCredential, "GET", "/export-1/_count", null)
+                .body()
+                .path("count")
+                .asInt())
+        .isEqualTo(4);
   }
 
   @Test

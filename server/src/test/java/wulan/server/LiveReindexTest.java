@@ -275,6 +275,40 @@ class LiveReindexTest {
         .contains("[source._source] omits");
   }
 
+  @Test
+  void refusesASwapThatWouldDropAFieldOfAFilterThatIsAddedDuringTheJob() throws Exception {
+    createIndices("late-filter", 1, "{}");
+    for (String index : List.of("late-filter-1", "late-filter-2")) {
+      cluster.sendExpecting(
+          200, "PUT", "/" + index + "/_mapping", "{'properties':{'banned':{'type':'boolean'}}}");
+    }
+    for (int id = 0; id < 4; id++) {
+      cluster.sendExpecting(201, "PUT", "/late-filter/_doc/" + id, "{'banned':true}");
+    }
+    String body =
+        "{'source':{'index':'late-filter','size':1,'_source':['price']},'dest':{'index':'late-filter-2'},'swap_alias':'late-filter'}";
+    String task =
+        cluster
+            .sendExpecting(
+                200, "POST", "/_reindex?wait_for_completion=false&requests_per_second=0.001", body)
+            .path("task")
+            .asText();
+    cluster.sendExpecting(
+        200,
+        "PUT",
+        "/late-filter-1/_alias/unbanned",
+        "{'filter':{'bool':{'must_not':{'term':{'banned':true}}}}}");
+
+    cluster.sendOk("POST", "/_reindex/" + task + "/_rethrottle?requests_per_second=-1", null);
+
+    assertThat(
+            cluster
+                .sendOk("GET", "/_tasks/" + task + "?wait_for_completion&timeout=90s", null)
+                .toString())
+        .contains("[source._source] omits");
+    assertThat(countMatches("unbanned", "{'match_all':{}}")).isZero();
+  }
+
   /** Without {@code destinationFields}, both indices have the same mapping. */
   @ParameterizedTest
   @CsvSource(

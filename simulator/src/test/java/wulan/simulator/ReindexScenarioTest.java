@@ -204,7 +204,8 @@ class ReindexScenarioTest {
   void deletionOfACredentialCancelsItsJobInTheSameStateVersion() {
     startCluster(1);
     writeDocuments();
-    submitRequest(new PutCredentialRequest(1, "seller", new Credential("first", List.of())));
+    Credential.Grant grant = new Credential.Grant(Credential.Role.WRITE, "*");
+    submitRequest(new PutCredentialRequest(1, "seller", new Credential("first", List.of(grant))));
     Job job = startReindex(1, SELLER);
     Job otherJob = startReindex(1e-6, RequestAuthorization.IRREVOCABLE, "other");
     simulation.runFor(Nanos.ofSeconds(2));

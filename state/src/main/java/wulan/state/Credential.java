@@ -1,10 +1,10 @@
 package wulan.state;
 
 import java.util.List;
-import wulan.runtime.codec.Since;
 import wulan.runtime.Wildcards;
-import wulan.state.index.IndexMetadata;
+import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
+import wulan.state.index.IndexMetadata;
 
 /**
  * A user or API key. The secret itself is never stored.
@@ -31,9 +31,13 @@ public record Credential(String secretHash, List<Grant> grants) {
   /** Returns whether a grant covers {@code index}, or one of its aliases that has no filter. */
   public boolean canReadAllDocuments(IndexMetadata index) {
     List<String> patterns =
-        grants.stream().filter(grant -> grant.role.compareTo(Role.READ) >= 0).map(Grant::indexPattern).toList();
+        grants.stream()
+            .filter(grant -> grant.role.compareTo(Role.READ) >= 0)
+            .map(Grant::indexPattern)
+            .toList();
     return Wildcards.matchesAny(patterns, index.name())
         || index.aliases().values().stream()
-            .anyMatch(alias -> alias.filter() == null && Wildcards.matchesAny(patterns, alias.name()));
+            .anyMatch(
+                alias -> alias.filter() == null && Wildcards.matchesAny(patterns, alias.name()));
   }
 }

@@ -10,6 +10,7 @@ import wulan.master.protocol.RequestCodec;
 import wulan.runtime.Backoff;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
+import wulan.runtime.Failure;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.WulanException;
@@ -24,7 +25,6 @@ import wulan.runtime.network.Rpc;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
 import wulan.state.MasterRequest;
-import wulan.runtime.Failure;
 import wulan.state.job.Job;
 
 /** Sends calls to the elected master, again after each failure or election. State loop only. */
@@ -148,7 +148,7 @@ final class MasterCaller {
         long timeoutNanos,
         Callback<R> callback) {
       this.attemptsFactory = attemptsFactory;
-attempts = attemptsFactory.get();
+      attempts = attemptsFactory.get();
       this.credential = credential;
       this.callback = callback;
       deadline = lane.scheduler().scheduleTask(timeoutNanos, () -> expireCall(timeoutNanos));
@@ -169,14 +169,14 @@ attempts = attemptsFactory.get();
                     master,
                     attempts.get(),
                     TIMEOUTS.computeDelayNanos(retryCount),
-                    Callback.createCallback(
-                        this::handleResult, this::handleFailure));
+                    Callback.createCallback(this::handleResult, this::handleFailure));
       }
     }
 
     /**
      * Before format version 5, an attempt names no credential, so this node checks it under the
-     * state lease, and after it has applied the deletions of earlier terms. Returns false if the call has failed, or is repeated later.
+     * state lease, and after it has applied the deletions of earlier terms. Returns false if the
+     * call has failed, or is repeated later.
      */
     private boolean tryConfirmCredential() {
       if (credential == null || Feature.REQUEST_CREDENTIALS.isEnabled(format.getVersion())) {
@@ -210,7 +210,9 @@ attempts = attemptsFactory.get();
           && refusal != null
           && refusal.type().equals(MasterCalls.AUTHORIZATION_OUTDATED)) {
         attempts = attemptsFactory.get();
-        attempt = lane.scheduler().scheduleTask(RETRY_DELAYS.computeDelayNanos(retryCount++), this::sendRequest);
+        attempt =
+            lane.scheduler()
+                .scheduleTask(RETRY_DELAYS.computeDelayNanos(retryCount++), this::sendRequest);
       } else {
         finishCall().onSuccess(result);
       }

@@ -52,8 +52,8 @@ import wulan.state.mapping.Mapping;
 import wulan.state.node.ConfirmStoppedRequest;
 import wulan.state.node.NodeInfo;
 import wulan.state.node.NodeReport;
-import wulan.state.settings.Settings;
 import wulan.state.settings.ClusterSettings;
+import wulan.state.settings.Settings;
 import wulan.state.shard.ShardRouting;
 
 /**
@@ -208,9 +208,12 @@ final class ControlPlaneCluster {
           2 * TIMEOUT_NANOS);
     }
 
-    /** Replaces the cluster's settings by one that admits {@code count} copies on each data node. */
+    /**
+     * Replaces the cluster's settings by one that admits {@code count} copies on each data node.
+     */
     void setCopyLimit(int count) {
-      Settings settings = Settings.EMPTY.withSetting(ClusterSettings.MAX_SHARDS_PER_NODE.key(), count);
+      Settings settings =
+          Settings.EMPTY.withSetting(ClusterSettings.MAX_SHARDS_PER_NODE.key(), count);
       submitRequest(
           new ApplyChanges(List.of(new StateChange.PutSettings(settings, Settings.EMPTY))),
           MasterClient.Completion.APPLIED_LOCALLY);

@@ -21,8 +21,6 @@ import wulan.state.index.IndexBlock;
 import wulan.state.index.IndexMetadata;
 import wulan.state.job.IndexSwap;
 import wulan.state.job.IndexSwap.Phase;
-import wulan.state.settings.ClusterSettings;
-import wulan.state.settings.Settings;
 
 /** {@link ApplyChanges} stands for a handler that omits a check. */
 class MasterInvariantsTest {
@@ -35,7 +33,8 @@ class MasterInvariantsTest {
 
     assertRefused("several write indices", new PutIndex(addWriteAlias(createIndex("vans"), "all")));
     assertRefused("both an alias and an index", new PutIndex(createIndex("all")));
-    assertRefused("both an alias and an index", new PutIndex(addWriteAlias(createIndex("vans"), "cars")));
+    assertRefused(
+        "both an alias and an index", new PutIndex(addWriteAlias(createIndex("vans"), "cars")));
     assertRefused("several indices have the name", new PutIndex(createIndex("cars")));
   }
 
@@ -46,7 +45,8 @@ class MasterInvariantsTest {
     assertRefused(
         "copy limit",
         new PutIndex(
-            ControlPlaneCluster.createMetadata(new ControlPlaneCluster.AddIndex(new IndexUuid(99), "cars", 5))));
+            ControlPlaneCluster.createMetadata(
+                new ControlPlaneCluster.AddIndex(new IndexUuid(99), "cars", 5))));
   }
 
   @Test
@@ -73,7 +73,8 @@ class MasterInvariantsTest {
     IndexMetadata vans = addWriteAlias(createIndex("vans"), "all");
     submitRequest(new ApplyUncheckedChanges(List.of(new PutIndex(cars), new PutIndex(vans))));
 
-    applyChanges(new PutIndex(cars.withBlock(IndexBlock.WRITE)), new PutIndex(createIndex("boats")));
+    applyChanges(
+        new PutIndex(cars.withBlock(IndexBlock.WRITE)), new PutIndex(createIndex("boats")));
     applyChanges(new PutIndex(vans.withAliases(new TreeMap<>())));
 
     assertThat(client.getState().getAliasedIndices("all")).hasSize(1);
@@ -105,6 +106,7 @@ class MasterInvariantsTest {
   }
 
   private static IndexMetadata addWriteAlias(IndexMetadata index, String name) {
-    return index.withAliases(new TreeMap<>(Map.of(name, new Alias(name, null, null, null, true, null))));
+    return index.withAliases(
+        new TreeMap<>(Map.of(name, new Alias(name, null, null, null, true, null))));
   }
 }

@@ -237,7 +237,8 @@ class MetadataLimitsTest {
     for (int i = 0; i < 2; i++) {
       IndexMetadata metadata = ControlPlaneCluster.createMetadata(cluster.createAddIndex("a?"));
       submitRequest(
-          new ControlPlaneCluster.ApplyUncheckedChanges(List.of(new StateChange.PutIndex(metadata))));
+          new ControlPlaneCluster.ApplyUncheckedChanges(
+              List.of(new StateChange.PutIndex(metadata))));
     }
     for (int i = 0; i < 2; i++) {
       assertThat(client.hasIndex("a?")).isTrue();

@@ -84,12 +84,14 @@ class RevokedCredentialTest {
   /** A request of a credential that has stayed is submitted anew after the deletion of another. */
   @ParameterizedTest
   @CsvSource({"site,false", "other,true"})
-  void masterOfAnUnfinalizedClusterRefusesADelayedMessage(String deletedName, boolean expectsIndex) {
+  void masterOfAnUnfinalizedClusterRefusesADelayedMessage(
+      String deletedName, boolean expectsIndex) {
     assertThat(createsIndexInUnfinalizedCluster(deletedName, null, true)).isEqualTo(expectsIndex);
   }
 
   /** The sender is cut off during the change of its credential, or only its message is late. */
-  private static boolean createsIndexInUnfinalizedCluster(String changedName, String laterHash, boolean delaysMessage) {
+  private static boolean createsIndexInUnfinalizedCluster(
+      String changedName, String laterHash, boolean delaysMessage) {
     ControlPlaneCluster cluster = new ControlPlaneCluster(1, 1, 3, false);
     cluster.nodes.forEach(Node::startNode);
     cluster.masters.forEach(node -> node.master.setInitialFormatVersion(4));

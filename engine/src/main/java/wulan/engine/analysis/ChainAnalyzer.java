@@ -1,5 +1,6 @@
 package wulan.engine.analysis;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.Reader;
@@ -11,12 +12,11 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.Tokenizer;
 import org.apache.lucene.analysis.miscellaneous.LimitTokenCountFilter;
-import static java.util.Objects.requireNonNull;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Character filters, a tokenizer and token filters, applied in that order. */
@@ -26,7 +26,8 @@ final class ChainAnalyzer extends Analyzer {
    *
    * @param normalizing whether it also applies to normalizers and to wildcard and prefix terms
    * @param synonymPrefixes null unless the filter is a {@code synonym_graph}
-   * @param graphStage for a {@code synonym} filter, the {@code synonym_graph} with its rules. That has {@code synonymPrefixes} only if a synonym has several words
+   * @param graphStage for a {@code synonym} filter, the {@code synonym_graph} with its rules. That
+   *     has {@code synonymPrefixes} only if a synonym has several words
    */
   record Stage<T>(
       String name,

@@ -22,7 +22,6 @@ import org.apache.lucene.analysis.TokenStream;
 import wulan.runtime.Json;
 import wulan.runtime.Problems;
 import wulan.runtime.WulanException;
-import static java.util.Objects.requireNonNull;
 import wulan.runtime.regex.StepBudget;
 
 /** The configured and built-in analyzers and normalizers of an index. Thread-safe. */
@@ -137,7 +136,8 @@ public final class IndexAnalyzers {
         || !chain.hasFlatPhrases()) {
       return base;
     }
-    Analyzer analyzer = chain.createIndexVariant(createTokenStage(createInline("flatten_graph"), chain));
+    Analyzer analyzer =
+        chain.createIndexVariant(createTokenStage(createInline("flatten_graph"), chain));
     return new NamedAnalyzer(
         base.name(),
         analyzer,
@@ -439,7 +439,9 @@ public final class IndexAnalyzers {
                       "synonym_graph",
                       FilterGuard.guardFilter(name, "synonym_graph", factory.toGraphFactory()),
                       false,
-                      factory.synonyms().maxHorizontalContext > 1 ? new SynonymPrefixes(options, precedingChain) : null,
+                      factory.synonyms().maxHorizontalContext > 1
+                          ? new SynonymPrefixes(options, precedingChain)
+                          : null,
                       null)
                   : null);
         });

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,14 +15,13 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.analysis.TokenGraph.Path;
 import wulan.engine.analysis.TokenGraph.Token;
-import java.util.LinkedHashMap;
-import java.util.stream.Gatherers;
 import wulan.engine.index.Cancellation;
 
 /**
@@ -149,7 +149,8 @@ public final class IndexedText {
    */
   private Set<NavigableMap<Integer, List<BytesRef>>> mergePhrases(
       Set<NavigableMap<Integer, List<BytesRef>>> phrases) {
-    Map<Map<Integer, List<BytesRef>>, List<NavigableMap<Integer, List<BytesRef>>>> groups = new LinkedHashMap<>();
+    Map<Map<Integer, List<BytesRef>>, List<NavigableMap<Integer, List<BytesRef>>>> groups =
+        new LinkedHashMap<>();
     for (NavigableMap<Integer, List<BytesRef>> phrase : phrases) {
       Map<Integer, List<BytesRef>> shape = new HashMap<>(phrase);
       shape.replaceAll(
@@ -167,7 +168,12 @@ public final class IndexedText {
       for (var part : group.stream().gather(Gatherers.windowFixed(partSize)).toList()) {
         NavigableMap<Integer, List<BytesRef>> union = new TreeMap<>();
         for (int position : positions) {
-          union.put(position, part.stream().flatMap(phrase -> requireNonNull(phrase.get(position)).stream()).distinct().toList());
+          union.put(
+              position,
+              part.stream()
+                  .flatMap(phrase -> requireNonNull(phrase.get(position)).stream())
+                  .distinct()
+                  .toList());
         }
         merged.add(union);
       }

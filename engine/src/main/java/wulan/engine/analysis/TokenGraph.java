@@ -112,7 +112,10 @@ public final class TokenGraph {
     if (variant == null) {
       return null;
     }
-    TokenGraph graph = isPhrase ? analyzePhrase(variant, indexAnalyzer, field, text) : analyzeText(variant, indexAnalyzer, field, text);
+    TokenGraph graph =
+        isPhrase
+            ? analyzePhrase(variant, indexAnalyzer, field, text)
+            : analyzeText(variant, indexAnalyzer, field, text);
     return graph.hasSynonyms && graph.hasLongTokens && graph.hasUnequalAlternatives ? graph : null;
   }
 

@@ -154,7 +154,8 @@ public final class SchemaField {
                 "default_search_quoted",
                 search);
         int shingleSize = mapping.getInt(ImplicitFields.SHINGLE_SIZE, 1);
-        indexAnalyzer = ShingleAnalyzer.addShingles(analyzers.getIndexAnalyzer(index.name()), shingleSize);
+        indexAnalyzer =
+            ShingleAnalyzer.addShingles(analyzers.getIndexAnalyzer(index.name()), shingleSize);
         searchAnalyzer = ShingleAnalyzer.addShingles(search, shingleSize);
         searchQuoteAnalyzer = ShingleAnalyzer.addShingles(quote, shingleSize);
       } else {

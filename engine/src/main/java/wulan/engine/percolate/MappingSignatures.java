@@ -133,7 +133,8 @@ final class MappingSignatures {
 
   /** Runs {@code task} on a schema, and adds each name that it looks up to {@code names}. */
   <T, X extends Exception> T recordLookups(Set<String> names, SchemaTask<T, X> task) throws X {
-    return ScopedValue.where(LOOKUP_LISTENER, names::add).<T, X>call(() -> task.runTask(observedSchema));
+    return ScopedValue.where(LOOKUP_LISTENER, names::add)
+        .<T, X>call(() -> task.runTask(observedSchema));
   }
 
   /** Returns the term of a saved search that any change of the mapping or settings can affect. */

@@ -16,7 +16,9 @@ import java.util.stream.IntStream;
 import org.apache.lucene.document.Document;
 import org.apache.lucene.index.IndexableField;
 import org.jspecify.annotations.Nullable;
-import wulan.api.query.MatchOptions;
+import wulan.api.query.Query.MultiMatch;
+import wulan.api.query.Query.QueryString;
+import wulan.api.query.Query.SimpleQueryString;
 import wulan.api.script.Script;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.index.Cancellation;
@@ -30,9 +32,6 @@ import wulan.runtime.WulanException;
 import wulan.runtime.codec.RecordTrees;
 import wulan.runtime.memory.TaskMemory;
 import wulan.runtime.regex.StepBudget;
-import wulan.api.query.Query.MultiMatch;
-import wulan.api.query.Query.QueryString;
-import wulan.api.query.Query.SimpleQueryString;
 import wulan.state.mapping.FieldType;
 
 /**
@@ -282,7 +281,8 @@ final class PercolatedDocuments {
     if (mappedMatches != null) {
       return mappedMatches;
     }
-    boolean countsFields = RecordTrees.containsRecord(saved.getQuery(), PercolatedDocuments::canCountFields);
+    boolean countsFields =
+        RecordTrees.containsRecord(saved.getQuery(), PercolatedDocuments::canCountFields);
     List<Matches> matches = new ArrayList<>();
     for (MergedGroup merged : groups) {
       if (names != null
@@ -316,8 +316,8 @@ final class PercolatedDocuments {
   }
 
   /**
-   * Runs {@code saved} once on all documents. Returns null if it fails, or if it looks up a name that
-   * finds a dynamic field of any document.
+   * Runs {@code saved} once on all documents. Returns null if it fails, or if it looks up a name
+   * that finds a dynamic field of any document.
    */
   private @Nullable Matches tryMappedFields(SavedQuery saved, boolean scored) throws IOException {
     Set<String> names = new HashSet<>();
@@ -327,13 +327,20 @@ final class PercolatedDocuments {
           MappingSignatures.getSignatures(indexSchema)
               .recordLookups(
                   names,
-                  schema -> searchGroup(new Group(schema, mappedGroup.slots, mappedGroup.documents), saved, scored));
+                  schema ->
+                      searchGroup(
+                          new Group(schema, mappedGroup.slots, mappedGroup.documents),
+                          saved,
+                          scored));
     } catch (WulanException failure) {
       rethrowUnlessRequestError(failure);
       return null;
     }
     return names.stream()
-            .allMatch(name -> groups.stream().allMatch(merged -> merged.fields.findDefinitions(name).isEmpty()))
+            .allMatch(
+                name ->
+                    groups.stream()
+                        .allMatch(merged -> merged.fields.findDefinitions(name).isEmpty()))
         ? combineMatches(List.of(matches))
         : null;
   }

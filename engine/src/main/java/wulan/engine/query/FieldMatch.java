@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.lucene.analysis.Analyzer;
@@ -13,10 +14,7 @@ import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.BoostQuery;
 import org.apache.lucene.search.DisjunctionMaxQuery;
-import org.apache.lucene.search.IndexSearcher;
-import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.Query;
-import org.apache.lucene.search.QueryVisitor;
 import org.apache.lucene.search.SynonymQuery;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +25,6 @@ import wulan.engine.analysis.IndexedText;
 import wulan.engine.analysis.TokenGraph;
 import wulan.engine.document.SchemaField;
 import wulan.runtime.WulanException;
-import java.util.TreeMap;
 import wulan.state.mapping.FieldType;
 
 /** Analyzes text into a query on one field. */
@@ -196,9 +193,14 @@ class FieldMatch {
     return phrases.size() == 1 ? phrase : new DisjunctionMaxQuery(phrases, 0);
   }
 
-  /** A phrase scores by the sum of its terms' weights, and only {@code termCount} are the text's. */
+  /**
+   * A phrase scores by the sum of its terms' weights, and only {@code termCount} are the text's.
+   */
   private Query createEnclosingQuery(
-      NavigableMap<Integer, List<BytesRef>> enclosing, int termCount, int slop, int expansionCount) {
+      NavigableMap<Integer, List<BytesRef>> enclosing,
+      int termCount,
+      int slop,
+      int expansionCount) {
     compilation.countLeaf();
     Query query = Phrases.createPhraseQuery(field, enclosing, slop, expansionCount);
     NavigableMap<Integer, List<BytesRef>> common = new TreeMap<>(enclosing);

@@ -3,8 +3,12 @@ package wulan.engine.query;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.queries.spans.SpanMultiTermQueryWrapper;
@@ -23,10 +27,6 @@ import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.analysis.TokenGraph;
 import wulan.engine.document.SchemaField;
-import java.util.IdentityHashMap;
-import java.util.Set;
-import java.util.LinkedHashSet;
-import java.util.Collections;
 import wulan.runtime.WulanException;
 
 /**
@@ -96,7 +96,8 @@ final class Phrases {
    * Returns the terms by position of each path through all sections. If those exceed the clause
    * limit, the alternatives of one term in a section share a phrase, which has the same hits.
    */
-  private static List<NavigableMap<Integer, List<BytesRef>>> listPhrases(List<List<TokenGraph.Path>> sections) {
+  private static List<NavigableMap<Integer, List<BytesRef>>> listPhrases(
+      List<List<TokenGraph.Path>> sections) {
     if (countCombinedTerms(sections) <= IndexSearcher.getMaxClauseCount()) {
       return combinePaths(sections).stream().map(TokenGraph.Path::getTermsByPosition).toList();
     }
@@ -122,7 +123,10 @@ final class Phrases {
     }
     List<NavigableMap<Integer, List<BytesRef>>> phrases =
         combinePaths(reduced).stream().map(TokenGraph.Path::getTermsByPosition).toList();
-    phrases.forEach(phrase -> phrase.replaceAll((_, terms) -> termsByPlaceholder.getOrDefault(terms.getFirst(), terms)));
+    phrases.forEach(
+        phrase ->
+            phrase.replaceAll(
+                (_, terms) -> termsByPlaceholder.getOrDefault(terms.getFirst(), terms)));
     return phrases;
   }
 

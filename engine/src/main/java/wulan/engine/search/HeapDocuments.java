@@ -6,6 +6,10 @@ import java.util.List;
 import java.util.function.IntConsumer;
 import org.apache.lucene.document.Document;
 import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.BoostQuery;
+import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
@@ -15,10 +19,6 @@ import org.apache.lucene.search.TwoPhaseIterator;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.index.SegmentReader;
 import wulan.engine.query.QueryCompiler;
-import org.apache.lucene.search.BoostQuery;
-import org.apache.lucene.search.ConstantScoreQuery;
-import org.apache.lucene.search.BooleanQuery;
-import org.apache.lucene.search.BooleanClause;
 import wulan.engine.store.tail.TailIndex;
 
 /**
@@ -73,10 +73,14 @@ public final class HeapDocuments {
       return query;
     } catch (IndexSearcher.TooManyClauses exception) {
       return switch (query) {
-        case BoostQuery boosted -> new BoostQuery(rewriteQuery(boosted.getQuery()), boosted.getBoost());
-        case ConstantScoreQuery constant -> new ConstantScoreQuery(rewriteQuery(constant.getQuery()));
+        case BoostQuery boosted ->
+            new BoostQuery(rewriteQuery(boosted.getQuery()), boosted.getBoost());
+        case ConstantScoreQuery constant ->
+            new ConstantScoreQuery(rewriteQuery(constant.getQuery()));
         case BooleanQuery bool -> {
-          BooleanQuery.Builder builder = new BooleanQuery.Builder().setMinimumNumberShouldMatch(bool.getMinimumNumberShouldMatch());
+          BooleanQuery.Builder builder =
+              new BooleanQuery.Builder()
+                  .setMinimumNumberShouldMatch(bool.getMinimumNumberShouldMatch());
           for (BooleanClause clause : bool) {
             builder.add(rewriteQuery(clause.query()), clause.occur());
           }

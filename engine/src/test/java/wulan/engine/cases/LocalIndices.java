@@ -52,7 +52,8 @@ public final class LocalIndices implements AutoCloseable {
     this(directory, indices, IndexMetadata.LATEST_ANALYSIS_VERSION);
   }
 
-  public LocalIndices(Path directory, List<Scenario.Index> indices, int analysisVersion) throws IOException {
+  public LocalIndices(Path directory, List<Scenario.Index> indices, int analysisVersion)
+      throws IOException {
     provider = new LuceneStoreProvider(directory, schemas);
     searcher = new LuceneNodeSearcher(provider, schemas);
     for (Scenario.Index index : indices) {
@@ -65,7 +66,8 @@ public final class LocalIndices implements AutoCloseable {
               0,
               SettingsJson.parseSettings(settings, "index."),
               Mapping.EMPTY.mergePatch(index.definition().get("mappings")),
-              new TreeMap<>(), analysisVersion);
+              new TreeMap<>(),
+              analysisVersion);
       for (int number = 0; number < metadata.shardCount(); number++) {
         ShardId id = new ShardId(metadata.uuid(), number);
         copies.add(new Copy(id, metadata, provider.openStore(id, metadata)));

@@ -3,6 +3,7 @@ package wulan.engine.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,7 +29,6 @@ import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
 import wulan.state.index.IndexMetadata;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import wulan.state.mapping.Mapping;
 
 /** A text finds the document that has it, and its words stay required, in any chain of filters. */
@@ -86,7 +86,8 @@ class OwnTextTest {
           "{'query_string': {'query': '%s', 'default_field': 'title', 'minimum_should_match': '100%%'}}");
 
   @TempDir Path directory;
-  private int analysisVersion = Integer.getInteger("wulan.analysisVersion", IndexMetadata.LATEST_ANALYSIS_VERSION);
+  private int analysisVersion =
+      Integer.getInteger("wulan.analysisVersion", IndexMetadata.LATEST_ANALYSIS_VERSION);
 
   @Test
   void findsItsOwnTextInRandomChains() throws IOException {
@@ -415,7 +416,8 @@ class OwnTextTest {
         .withObject("/settings/analysis/filter/flat")
         .putArray("synonyms")
         .add("nyc, new york city, new york");
-    List<String> titles = List.of("nyc bike", "new york city bike", "nyc apartment with a red bike");
+    List<String> titles =
+        List.of("nyc bike", "new york city bike", "nyc apartment with a red bike");
     try (LocalIndices indices = createIndices("flat", definition, titles)) {
       assertThat(listIds(runSearch(indices, QUERIES.get(0).formatted("nyc bike"))))
           .containsExactlyInAnyOrder("nyc bike", "new york city bike");
@@ -427,7 +429,8 @@ class OwnTextTest {
   @ValueSource(strings = {"flat", "lowercase"})
   void findsNoPhraseAcrossAWordBesideAFlatIndexSynonym(String searchFilter) throws IOException {
     ObjectNode definition = createDefinition(List.of("flat"), List.of(searchFilter), "text");
-    List<String> titles = List.of("hp case", "cell phone case", "hp red case", "cell phone red case");
+    List<String> titles =
+        List.of("hp case", "cell phone case", "hp red case", "cell phone red case");
     try (LocalIndices indices = createIndices("flat", definition, titles)) {
       for (String text : List.of("hp case", "cell phone case", "phone case")) {
         for (String query : List.of(QUERIES.get(0), QUERIES.get(2))) {
@@ -444,11 +447,19 @@ class OwnTextTest {
   void findsAPhraseThatStartsInsideAnyOfManyIndexedSynonyms(String filters) throws IOException {
     ObjectNode definition = createDefinition(splitWords(filters), splitWords(filters), "text");
     ArrayNode rules =
-        definition.withObject("/settings/analysis/filter/" + splitWords(filters).getFirst()).putArray("synonyms");
+        definition
+            .withObject("/settings/analysis/filter/" + splitWords(filters).getFirst())
+            .putArray("synonyms");
     for (int number = 0; number < 1500; number++) {
       rules.add("model%1$d pro, model%1$d professional edition%1$d series".formatted(number));
     }
-    List<String> titles = List.of("pro max", "model7 pro max", "model1400 pro max", "pro edition7 series max", "model7 pro red max");
+    List<String> titles =
+        List.of(
+            "pro max",
+            "model7 pro max",
+            "model1400 pro max",
+            "pro edition7 series max",
+            "model7 pro red max");
     try (LocalIndices indices = createIndices("many", definition, titles)) {
       for (String query : List.of(QUERIES.get(0), QUERIES.get(2))) {
         assertThat(listIds(runSearch(indices, query.formatted("pro max"))))
@@ -460,8 +471,14 @@ class OwnTextTest {
   @Test
   void keepsTheWordsOfASloppyPhraseCloseIfItsPathsExceedTheClauseLimit() throws IOException {
     ObjectNode definition = createDefinition(List.of(), List.of("flat"), "text");
-    definition.withObject("/settings/analysis/filter/flat").putArray("synonyms").add("hp, cell phone").add("a, b, c, d, e");
-    List<String> titles = List.of("cell phone case b c d x e a", "hp case a a a a a", "cell phone a a a a a x x case");
+    definition
+        .withObject("/settings/analysis/filter/flat")
+        .putArray("synonyms")
+        .add("hp, cell phone")
+        .add("a, b, c, d, e");
+    List<String> titles =
+        List.of(
+            "cell phone case b c d x e a", "hp case a a a a a", "cell phone a a a a a x x case");
     try (LocalIndices indices = createIndices("sloppy", definition, titles)) {
       assertThat(listIds(runSearch(indices, QUERIES.get(1).formatted("hp case a a a a a"))))
           .containsExactlyInAnyOrderElementsOf(titles.subList(0, 2));
@@ -536,7 +553,9 @@ class OwnTextTest {
             .map(text -> Json.createObject().put("id", text).put("title", text))
             .toList();
     return new LocalIndices(
-        directory.resolve(name), List.of(new Scenario.Index("listings", definition, documents)), analysisVersion);
+        directory.resolve(name),
+        List.of(new Scenario.Index("listings", definition, documents)),
+        analysisVersion);
   }
 
   private static JsonNode runSearch(LocalIndices indices, String query) throws IOException {

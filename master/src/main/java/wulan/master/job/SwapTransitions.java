@@ -141,7 +141,13 @@ final class SwapTransitions {
     }
     Job.Swap swap = requireNonNull(job.header().swap());
     IndexMetadata destination = addAliases(state, swap);
-    if (!isDestinationWritable(state, job)) {
+    // Only the owner knows which fields the copy drops, and it has checked the filters of the hold.
+    boolean hasLaterFilter =
+        source.metadata().aliases().values().stream()
+            .anyMatch(
+                alias ->
+                    alias.filter() != null && source.getNameVersion(alias.name()) > heldVersion);
+    if (hasLaterFilter || !isDestinationWritable(state, job)) {
       liftHold(builder, job);
       return;
     }
@@ -175,10 +181,15 @@ final class SwapTransitions {
           phase == Phase.FILLING ? Phase.ABANDONED : phase == Phase.OPENING ? Phase.FILLED : null;
       builder.applyChange(
           new StateChange.PutIndex(
-              index.metadata().withSwap(
-                  outcome != null && Feature.DESTINATION_OUTCOMES.isEnabled(builder.getState().formatVersion())
-                      ? new IndexSwap(swap.jobId(), outcome, swap.version(), swap.minPrimaryTerm())
-                      : null)));
+              index
+                  .metadata()
+                  .withSwap(
+                      outcome != null
+                              && Feature.DESTINATION_OUTCOMES.isEnabled(
+                                  builder.getState().formatVersion())
+                          ? new IndexSwap(
+                              swap.jobId(), outcome, swap.version(), swap.minPrimaryTerm())
+                          : null)));
     }
   }
 

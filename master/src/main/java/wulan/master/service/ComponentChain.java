@@ -6,14 +6,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.master.DeferredRequestException;
 import wulan.master.MasterComponent;
+import wulan.master.StateInvariants;
 import wulan.runtime.Failure;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.WulanException;
-import wulan.state.MasterRequest;
-import wulan.master.StateInvariants;
 import wulan.state.ClusterState;
-import wulan.state.StateChange;
+import wulan.state.MasterRequest;
 import wulan.state.StateBuilder;
+import wulan.state.StateChange;
 
 /**
  * Runs the {@link MasterComponent}s of one term. An unexpected exception fails only the request or
@@ -49,8 +49,8 @@ final class ComponentChain {
   }
 
   /**
-   * Calls every component in order, and repeats until none adds a change. A broken invariant is only
-   * reported: the components have seen each other's changes, and those can include a failover.
+   * Calls every component in order, and repeats until none adds a change. A broken invariant is
+   * only reported: the components have seen each other's changes, and those can include a failover.
    */
   void reconcileAll(StateBuilder builder) {
     ClusterState before = builder.getState();
@@ -59,7 +59,8 @@ final class ComponentChain {
     runPasses(builder);
     if (changes.size() > initialCount) {
       try {
-        StateInvariants.checkIndexChanges(before, changes.subList(initialCount, changes.size()), builder.getState());
+        StateInvariants.checkIndexChanges(
+            before, changes.subList(initialCount, changes.size()), builder.getState());
       } catch (RuntimeException exception) {
         recordFailure(StateInvariants.class, exception);
       }

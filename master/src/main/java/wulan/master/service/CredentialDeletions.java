@@ -32,7 +32,8 @@ final class CredentialDeletions {
     if (enabled
         && changes.stream()
             .anyMatch(
-                change -> change instanceof StateChange.PutCredential put && put.credential() == null)) {
+                change ->
+                    change instanceof StateChange.PutCredential put && put.credential() == null)) {
       recordIds.add(recordId);
     }
   }

@@ -16,6 +16,7 @@ import wulan.consensus.RaftNode;
 import wulan.master.MasterComponent;
 import wulan.master.MasterContext;
 import wulan.master.MetadataLimits;
+import wulan.master.StateInvariants;
 import wulan.master.protocol.Heartbeat;
 import wulan.master.protocol.MasterCalls;
 import wulan.master.protocol.RequestCodec;
@@ -42,7 +43,6 @@ import wulan.state.StateChange;
 import wulan.state.StateDelta;
 import wulan.state.job.Job;
 import wulan.state.node.NodeInfo;
-import wulan.master.StateInvariants;
 import wulan.state.node.NodeReport;
 
 /**
@@ -382,14 +382,16 @@ final class MasterTerm implements MasterContext {
             int changeCount = changes.size();
             if (executeWithinLimits(builder, sender, request)) {
               long recordId = EarlierRequests.computeRecordId(sender, submit);
-              credentialDeletions.recordChanges(changes.subList(changeCount, changes.size()), recordId);
+              credentialDeletions.recordChanges(
+                  changes.subList(changeCount, changes.size()), recordId);
               builder.applyChange(new StateChange.RecordRequest(recordId));
             }
           }
         });
   }
 
-  private void checkCredential(ClusterState state, MasterRequest request, MasterCalls.Submit submit) {
+  private void checkCredential(
+      ClusterState state, MasterRequest request, MasterCalls.Submit submit) {
     credentialDeletions.checkRequest(state, request, submit);
     Job.CredentialId credential = submit.credential();
     if (credential != null) {
@@ -398,7 +400,8 @@ final class MasterTerm implements MasterContext {
   }
 
   /**
-   * Returns whether {@code request} has changed anything. If it exceeds a limit or breaks an invariant, nothing changes.
+   * Returns whether {@code request} has changed anything. If it exceeds a limit or breaks an
+   * invariant, nothing changes.
    */
   private boolean executeWithinLimits(
       StateBuilder builder, NodeIdentity sender, MasterRequest request) {

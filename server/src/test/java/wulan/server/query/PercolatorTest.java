@@ -21,8 +21,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import wulan.runtime.Json;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import wulan.runtime.Json;
 import wulan.server.TestCluster;
 
 /** A saved search matches a document exactly if the same search finds it. */
@@ -290,7 +290,8 @@ class PercolatorTest {
 
   @Test
   @ExpectedToFail(
-      value = "The minimum of a query string can count fields, so each set of fields has its own search.",
+      value =
+          "The minimum of a query string can count fields, so each set of fields has its own search.",
       withExceptions = AssertionError.class)
   void searchesListingsTogetherWithTheMinimumOfAQueryString() {
     assertSearchedTogether("{'simple_query_string':{'query':'bike','minimum_should_match':1}}");
@@ -298,7 +299,8 @@ class PercolatorTest {
 
   @Test
   void matchesAListingWhoseUnmappedFieldsMultiplyTheClausesBeyondTheLimit() {
-    String words = IntStream.range(0, 20).mapToObj(number -> "word" + number).collect(Collectors.joining(" "));
+    String words =
+        IntStream.range(0, 20).mapToObj(number -> "word" + number).collect(Collectors.joining(" "));
     createIndex(
         "attributes",
         "'title':{'type':'text'}",
@@ -308,9 +310,11 @@ class PercolatorTest {
         "{'bool':{'filter':{'query_string':{'query':'" + words + "'}}}}",
         "{'bool':{'must_not':{'simple_query_string':{'query':'" + words + "'}}}}",
         "{'multi_match':{'query':'" + words + "','type':'most_fields','boost':2}}");
-    String attributes = IntStream.range(0, 100).mapToObj("'a%d':'red'"::formatted).collect(Collectors.joining(","));
+    String attributes =
+        IntStream.range(0, 100).mapToObj("'a%d':'red'"::formatted).collect(Collectors.joining(","));
 
-    assertThat(percolate("attributes", "{'title':'bike','note':'word7'," + attributes + "}")).containsExactlyInAnyOrder("0", "2", "3", "5");
+    assertThat(percolate("attributes", "{'title':'bike','note':'word7'," + attributes + "}"))
+        .containsExactlyInAnyOrder("0", "2", "3", "5");
   }
 
   /** The score shows whether both listings have supplied the statistics of one search. */

@@ -4,29 +4,19 @@ import static java.util.Objects.requireNonNull;
 import static wulan.simulator.check.Checks.checkCondition;
 
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import wulan.master.CopyLimit;
+import wulan.master.StateInvariants;
 import wulan.runtime.IndexUuid;
-import wulan.runtime.ShardId;
-import wulan.runtime.Wildcards;
 import wulan.state.ClusterState;
 import wulan.state.StateChange;
 import wulan.state.index.Alias;
-import wulan.state.index.IndexBlock;
 import wulan.state.index.IndexMetadata;
-import wulan.state.index.IndexSettings;
 import wulan.state.index.IndexState;
 import wulan.state.job.IndexSwap;
-import wulan.state.node.NodeInfo;
-import wulan.state.settings.ClusterSettings;
-import wulan.state.shard.ShardCopy;
-import wulan.master.StateInvariants;
-import wulan.state.shard.ShardRouting;
 
 /** Applies the {@link StateInvariants} to each committed change, and to the whole of each state. */
 final class InvariantChecker {

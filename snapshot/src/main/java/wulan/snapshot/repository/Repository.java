@@ -135,7 +135,9 @@ public record Repository(RepositoryDefinition definition, BlobStore store, int f
           contentName,
           member.getKey(),
           new IndexContent(
-              index == null ? null : member.getValue().combineMetadata(index.metadata()), shards, true));
+              index == null ? null : member.getValue().combineMetadata(index.metadata()),
+              shards,
+              true));
     }
     if (run.spec().includeGlobalState()) {
       writeRecord(

@@ -18,12 +18,12 @@ import wulan.runtime.codec.BinaryReader;
 import wulan.runtime.codec.Codec;
 import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.RecordCodec;
+import wulan.runtime.codec.Since;
 import wulan.runtime.disk.CorruptDataException;
 import wulan.state.backup.ShardOutcome;
 import wulan.state.encoding.SharedValueReader;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.Template;
-import wulan.runtime.codec.Since;
 import wulan.state.settings.Settings;
 
 /**
@@ -65,7 +65,10 @@ public final class RepositoryFormat {
    * @param statesOutcomes whether the metadata shows the outcome of a live reindex into the index.
    *     It is false before format version 5
    */
-  public record IndexContent(@Nullable IndexMetadata metadata, List<ShardOutcome> shards, @Since(value = 5, droppable = true) boolean statesOutcomes) {}
+  public record IndexContent(
+      @Nullable IndexMetadata metadata,
+      List<ShardOutcome> shards,
+      @Since(value = 5, droppable = true) boolean statesOutcomes) {}
 
   /** The persistent cluster settings and the templates of a snapshot. */
   public record GlobalContent(Settings settings, List<Template> templates) {}

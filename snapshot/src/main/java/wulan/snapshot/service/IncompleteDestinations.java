@@ -1,5 +1,7 @@
 package wulan.snapshot.service;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
@@ -12,7 +14,6 @@ import wulan.snapshot.repository.SnapshotEntry;
 import wulan.state.backup.ShardOutcome;
 import wulan.state.index.IndexMetadata;
 import wulan.state.job.IndexSwap;
-import static java.util.Objects.requireNonNull;
 import wulan.state.job.IndexSwap.Phase;
 
 /**
@@ -59,10 +60,13 @@ final class IncompleteDestinations {
     if (swap != null && swap.phase() == Phase.FILLING) {
       return Completeness.INCOMPLETE;
     } else if (swap != null && (swap.phase() == Phase.OPENING || swap.phase() == Phase.FILLED)) {
-      return swap.version() > entry.startVersion() ? Completeness.INCOMPLETE : Completeness.COMPLETE;
+      return swap.version() > entry.startVersion()
+          ? Completeness.INCOMPLETE
+          : Completeness.COMPLETE;
     } else if (swap != null && swap.phase() == Phase.ABANDONED) {
       return Completeness.ABANDONED;
-    } else if (content.statesOutcomes() || shards.stream().allMatch(shard -> shard.lastTerm() <= MAX_TERM_DISTANCE)) {
+    } else if (content.statesOutcomes()
+        || shards.stream().allMatch(shard -> shard.lastTerm() <= MAX_TERM_DISTANCE)) {
       return Completeness.COMPLETE;
     }
     for (IndexSwap later : listLaterSwaps()) {

@@ -98,8 +98,10 @@ public record RestoreSpec(
       if (completeness == Completeness.INCOMPLETE && !isNamed) {
         continue;
       }
-      String doubt = partial ? null :
-          describeDoubt(completeness, isNamed || state.getIndex(metadata.name()) != null);
+      String doubt =
+          partial
+              ? null
+              : describeDoubt(completeness, isNamed || state.getIndex(metadata.name()) != null);
       if (doubt != null) {
         throw createFailure(
             repository,

@@ -50,9 +50,11 @@ class IncompleteDestinationsTest {
     List<ShardOutcome> shards = createShards(FIRST_TERM + termDistance);
 
     for (IndexMetadata index : List.of(destination, addAlias(destination))) {
-      assertThat(destinations.assessIndex(new IndexContent(index, shards, false))).isEqualTo(expected);
+      assertThat(destinations.assessIndex(new IndexContent(index, shards, false)))
+          .isEqualTo(expected);
     }
-    assertThat(destinations.assessIndex(new IndexContent(source, createShards(1), false))).isEqualTo(Completeness.COMPLETE);
+    assertThat(destinations.assessIndex(new IndexContent(source, createShards(1), false)))
+        .isEqualTo(Completeness.COMPLETE);
   }
 
   /** Jobs that start in one batch of the master have the same first term. */
@@ -61,7 +63,9 @@ class IncompleteDestinationsTest {
     IncompleteDestinations destinations =
         createDestinations(createIndex(1, new IndexSwap(7, Phase.REPLACED, 51, FIRST_TERM)));
 
-    assertThat(destinations.assessIndex(new IndexContent(createIndex(2, null), createShards(FIRST_TERM), true)))
+    assertThat(
+            destinations.assessIndex(
+                new IndexContent(createIndex(2, null), createShards(FIRST_TERM), true)))
         .isEqualTo(Completeness.COMPLETE);
   }
 

@@ -23,8 +23,20 @@ public sealed interface BackupRequest extends MasterRequest {
   @Override
   default boolean canActForClient() {
     return switch (this) {
-      case PutRepository _, RecordContest _, PutPolicy _, StartSnapshot _, DropSnapshots _, StartRestore _ -> true;
-      case DrawRetentionToken _, StartScheduledSnapshot _, RecordRegistration _, EndDeletions _, EndSnapshot _, ReportOutcome _ -> false;
+      case PutRepository _,
+          RecordContest _,
+          PutPolicy _,
+          StartSnapshot _,
+          DropSnapshots _,
+          StartRestore _ ->
+          true;
+      case DrawRetentionToken _,
+          StartScheduledSnapshot _,
+          RecordRegistration _,
+          EndDeletions _,
+          EndSnapshot _,
+          ReportOutcome _ ->
+          false;
     };
   }
 

@@ -192,8 +192,8 @@ public record IndexMetadata(
   }
 
   /**
-   * Returns whether a new index with this definition can analyze differently. Version 5 changes only
-   * the filter type {@code synonym}.
+   * Returns whether a new index with this definition can analyze differently. Version 5 changes
+   * only the filter type {@code synonym}.
    */
   public boolean hasOutdatedAnalysis() {
     return analysisVersion < 4
