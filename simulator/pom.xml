@@ -28,6 +28,12 @@
       <type>test-jar</type>
     </dependency>
     <dependency>
+      <groupId>wulan</groupId>
+      <artifactId>wulan-rest</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

@@ -20,6 +20,7 @@ import wulan.master.service.MasterService;
 import wulan.node.NodeServices;
 import wulan.rest.admin.ClusterWarnings;
 import wulan.rest.cluster.RestartRules;
+import wulan.rest.cluster.StopPrecedence;
 import wulan.rest.http.ActiveRequests;
 import wulan.runtime.Callback;
 import wulan.runtime.Nanos;
@@ -88,13 +89,17 @@ record GracefulStop(
    * Its copies stay in sync until the clients have left, which keeps their shards redundant.
    */
   void stopNode() {
-    long remainingNanos = awaitCatchUp(catchUpTimeoutNanos);
+    StopPrecedence precedence = new StopPrecedence(getLocalId());
+    getDataLoop()
+        .executeTask(() -> services.getClusterService().getClusterView().addListener(precedence));
+    long remainingNanos = awaitCatchUp(precedence, catchUpTimeoutNanos);
     releaseClients();
     // Another node can have joined meanwhile.
-    remainingNanos = awaitCatchUp(remainingNanos);
+    remainingNanos = awaitCatchUp(precedence, remainingNanos);
     awaitStep("handing over primaries", startOnDataLoop(this::handOverPrimaries));
     // A copy on a slow node rejoins only after the announcement of this stop.
-    var _ = awaitCatchUp(remainingNanos);
+    remainingNanos = awaitCatchUp(precedence, remainingNanos);
+    waitWhile(() -> !isQuorumStopping(), Math.min(remainingNanos, precedence.getFinalDelayNanos()));
     MasterService masterService = services.getMasterService();
     boolean endsQuorum =
         masterService != null
@@ -118,15 +123,15 @@ record GracefulStop(
    * Waits while this node's stop would make a shard or the quorum unavailable, and another node is
    * about to prevent that. Returns the unused part of {@code timeoutNanos}.
    */
-  private long awaitCatchUp(long timeoutNanos) {
-    String blocker = findStopBlocker();
+  private long awaitCatchUp(StopPrecedence precedence, long timeoutNanos) {
+    String blocker = findStopBlocker(precedence);
     if (blocker == null || timeoutNanos <= 0) {
       return timeoutNanos;
     }
     LOG.info("delaying the stop for at most {} ms: {}", Nanos.toMillis(timeoutNanos), blocker);
     long startNanos = System.nanoTime();
-    waitWhile(() -> findStopBlocker() != null, timeoutNanos, CATCH_UP_POLL_INTERVAL_NANOS);
-    blocker = findStopBlocker();
+    waitWhile(() -> findStopBlocker(precedence) != null, timeoutNanos, CATCH_UP_POLL_INTERVAL_NANOS);
+    blocker = findStopBlocker(precedence);
     if (blocker != null) {
       LOG.warn("stopping after --shutdown-catch-up-timeout, although {}", blocker);
     }
@@ -134,11 +139,11 @@ record GracefulStop(
   }
 
   /** Returns null in a stop of the whole cluster, and if this node's state can be outdated. */
-  private @Nullable String findStopBlocker() {
+  private @Nullable String findStopBlocker(StopPrecedence precedence) {
     ClusterStats stats = services.getClusterService().getStats();
     return isQuorumStopping() || !stats.leaseValid()
         ? null
-        : RestartRules.findStopBlocker(getState(), getLocalId());
+        : RestartRules.findStopBlocker(getState(), getLocalId(), precedence::stopsEarlier);
   }
 
   /** Serves on while clients move to other nodes: each response now closes its connection. */
@@ -185,7 +190,7 @@ record GracefulStop(
 
   /** A client repeats a request whose connection closes, so those that only wait are answered. */
   private void finishClientRequests() {
-    Scheduler dataLoop = services.getRuntime().getLane(Lane.Kind.DATA).scheduler();
+    Scheduler dataLoop = getDataLoop();
     Future<?> closed = requests.closeConnections();
     dataLoop.executeTask(services.getDocumentCoordinator()::refreshWaitingWrites);
     waitWhile(() -> !closed.isDone(), STEP_TIMEOUT_NANOS - RELEASE_NANOS);
@@ -234,6 +239,10 @@ record GracefulStop(
     return services.getClusterService().getClusterView().getState();
   }
 
+  private Scheduler getDataLoop() {
+    return services.getRuntime().getLane(Lane.Kind.DATA).scheduler();
+  }
+
   private NodeId getLocalId() {
     return services.getRuntime().getIdentity().id();
   }
@@ -263,7 +272,7 @@ record GracefulStop(
     CompletableFuture<Unit> result = new CompletableFuture<>();
     Callback<ClusterState> done =
         Callback.createCallback(_ -> result.complete(Unit.INSTANCE), result::completeExceptionally);
-    services.getRuntime().getLane(Lane.Kind.DATA).scheduler().executeTask(() -> step.accept(done));
+    getDataLoop().executeTask(() -> step.accept(done));
     return result;
   }
 

@@ -128,18 +128,9 @@ class WitnessLossScenarioTest {
   @CsvSource({"1,3,false", "3,7,true"})
   void majorityServesWithoutASoleMasterOrMastersThatHoldData(
       int masterCount, int dataNodeCount, boolean mastersHoldData) {
-    ClusterShape base = ClusterShape.createShape(dataNodeCount, 1);
     fixture =
         new LeaseFixture(
-            1,
-            new ClusterShape(
-                masterCount,
-                dataNodeCount,
-                mastersHoldData,
-                1,
-                base.replication(),
-                base.storeModel(),
-                base.entriesPerSnapshot()));
+            1, ClusterShape.createShape(dataNodeCount, 1).withMasters(masterCount, mastersHoldData));
     startNodes();
     fixture.cluster.listMasters().forEach(fixture::stopNode);
     if (!mastersHoldData) {

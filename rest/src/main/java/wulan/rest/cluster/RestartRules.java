@@ -2,9 +2,13 @@ package wulan.rest.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import wulan.master.service.VoterWitnesses;
 import wulan.rest.admin.ClusterWarnings;
 import wulan.runtime.NodeId;
 import wulan.state.ClusterState;
@@ -64,16 +68,58 @@ public final class RestartRules {
 
   /**
    * Finds a shard or the quorum of the masters that would be unavailable if {@code nodeId} stopped
-   * now, but not after another node has caught up.
+   * now, but not after another node has caught up or has left.
+   *
+   * @param stopsEarlier whether a stopping node has precedence over this one
    */
-  public static @Nullable String findStopBlocker(ClusterState state, NodeId nodeId) {
+  public static @Nullable String findStopBlocker(
+      ClusterState state, NodeId nodeId, Predicate<NodeId> stopsEarlier) {
     String shard = findShard(state, (_, routing) -> awaitsSuccessor(state, routing, nodeId));
     if (shard != null) {
       return "this node has the only serving copy of " + shard + ", and another is catching up";
+    } else if (awaitsWitnessChange(state, nodeId, stopsEarlier)) {
+      return "the masters need this node until they have replaced the witnesses that are stopping";
     }
     return awaitsVoter(state, nodeId)
         ? "the quorum needs this master until a restarted one can vote"
         : null;
+  }
+
+  /**
+   * Returns whether most voters are among {@code remainingIds}, but could commit nothing. A voter
+   * commits only with all other voters, or with a write quorum of its witnesses.
+   */
+  static boolean lacksWitnesses(ClusterState state, Set<NodeId> remainingIds) {
+    int voterCount = ClusterWarnings.listVoters(state).size();
+    List<NodeId> voterIds =
+        ClusterWarnings.listAvailableVoters(state).stream()
+            .map(NodeInfo::getId)
+            .filter(remainingIds::contains)
+            .toList();
+    return voterIds.size() < voterCount
+        && 2 * voterIds.size() > voterCount
+        && 2
+                * voterIds.stream()
+                    .filter(voterId -> VoterWitnesses.keepsWriteQuorum(state, voterId, remainingIds))
+                    .count()
+            <= voterCount;
+  }
+
+  /** The voters replace a witness once it has recorded its shutdown. */
+  static boolean awaitsWitnessChange(
+      ClusterState state, NodeId nodeId, Predicate<NodeId> stopsEarlier) {
+    Set<NodeId> remainingIds = new HashSet<>();
+    boolean isWitnessLeaving = false;
+    for (NodeInfo node : state.nodes().values()) {
+      if (!node.online() || node.getId().equals(nodeId)) {
+        continue;
+      } else if (node.shuttingDown() && stopsEarlier.test(node.getId())) {
+        isWitnessLeaving |= node.dataNode();
+      } else {
+        remainingIds.add(node.getId());
+      }
+    }
+    return isWitnessLeaving && lacksWitnesses(state, remainingIds);
   }
 
   /** A copy that replays its log delays searches, and a retiring one is about to be dropped. */

@@ -8,7 +8,6 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import wulan.api.document.WriteOptions;
-import wulan.master.service.VoterWitnesses;
 import wulan.replication.protocol.RequiredCopies;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.admin.ClusterWarnings;
@@ -76,7 +75,8 @@ public record StopCheckHandler(AdminContext context) implements RestHandler {
     return matches;
   }
 
-  static ObjectNode renderCheck(ClusterState state, List<NodeInfo> selectedNodes) {
+  /** Returns the body of the response for {@code selectedNodes}. */
+  public static ObjectNode renderCheck(ClusterState state, List<NodeInfo> selectedNodes) {
     Set<NodeId> selectedIds =
         selectedNodes.stream().map(NodeInfo::getId).collect(Collectors.toSet());
     Set<NodeId> remainingIds =
@@ -114,25 +114,11 @@ public record StopCheckHandler(AdminContext context) implements RestHandler {
         : Stream.empty();
   }
 
-  /** A voter commits only with all other voters, or with a write quorum of its witnesses. */
   private static Stream<String> checkWitnesses(
       ClusterState state, Set<NodeId> selectedIds, Set<NodeId> remainingIds) {
-    int voterCount = ClusterWarnings.listVoters(state).size();
-    List<NodeId> voterIds =
-        ClusterWarnings.listAvailableVoters(state).stream()
-            .map(NodeInfo::getId)
-            .filter(remainingIds::contains)
-            .toList();
-    long committingCount =
-        voterIds.stream()
-            .filter(voterId -> VoterWitnesses.keepsWriteQuorum(state, voterId, remainingIds))
-            .count();
     boolean stopsOnlineNode =
         Nodes.listOnlineNodes(state).stream().anyMatch(node -> selectedIds.contains(node.getId()));
-    return stopsOnlineNode
-            && voterIds.size() < voterCount
-            && 2 * voterIds.size() > voterCount
-            && 2 * committingCount <= voterCount
+    return stopsOnlineNode && RestartRules.lacksWitnesses(state, remainingIds)
         ? Stream.of(
             "a voter and most of the data nodes that are witnesses of the others would be down, so"
                 + " no master could be elected; stop the data nodes first, one at a time")

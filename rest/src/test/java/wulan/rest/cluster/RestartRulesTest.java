@@ -9,7 +9,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
@@ -58,7 +57,7 @@ class RestartRulesTest {
     GrantorGroup group = new GrantorGroup(GrantorGroup.Kind.VOTERS, voters, 1, 0);
     builder.applyChange(new StateChange.PutGrantors(new GrantorTable(List.of(group), 0)));
 
-    assertThat(RestartRules.findStopBlocker(builder.getState(), new NodeId(1)) != null)
+    assertThat(RestartRules.findStopBlocker(builder.getState(), new NodeId(1), _ -> true) != null)
         .isEqualTo(expected);
   }
 
@@ -89,9 +88,6 @@ class RestartRulesTest {
 
   /** The master 1 and the witness 4 are stopping. Once 4 is replaced, one witness suffices. */
   @Test
-  @ExpectedToFail(
-      value = "Only the stop check counts the witnesses of the masters, and SIGTERM does not.",
-      withExceptions = AssertionError.class)
   void witnessThatTheMastersNeedWaitsForItsReplacement() {
     StateBuilder builder = new StateBuilder(ClusterState.EMPTY);
     List<Grantor> voters = new ArrayList<>();
@@ -111,7 +107,8 @@ class RestartRulesTest {
       throw new IllegalStateException("the stop check must refuse " + witness.name());
     }
 
-    assertThat(RestartRules.findStopBlocker(state, witness.getId())).isNotNull();
+    assertThat(RestartRules.findStopBlocker(state, witness.getId(), _ -> true)).isNotNull();
+    assertThat(RestartRules.findStopBlocker(state, witness.getId(), _ -> false)).isNull();
   }
 
   @Test
@@ -131,7 +128,7 @@ class RestartRulesTest {
   void soleCopyWaitsForASlowCopyOnceItsStopIsAnnounced(boolean announced, boolean expected) {
     ClusterState state = createStateWithSlowReplica(false, announced);
 
-    assertThat(RestartRules.findStopBlocker(state, new NodeId(1)) != null).isEqualTo(expected);
+    assertThat(RestartRules.findStopBlocker(state, new NodeId(1), _ -> true) != null).isEqualTo(expected);
   }
 
   @Test

@@ -51,6 +51,19 @@ public record ClusterShape(
         count);
   }
 
+  /** Returns this shape with {@code count} masters, which are data nodes if {@code holdData}. */
+  public ClusterShape withMasters(int count, boolean holdData) {
+    return new ClusterShape(
+        count,
+        dataNodeCount,
+        holdData,
+        zoneCount,
+        replication,
+        storeModel,
+        entriesPerSnapshot,
+        dataNodesPerHost);
+  }
+
   /**
    * Returns three dedicated masters and {@code dataNodeCount} data nodes with small WAL segments.
    */
