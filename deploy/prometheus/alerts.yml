@@ -15,6 +15,14 @@ groups:
         annotations:
           summary: "{{ $value }} shards have no primary."
 
+      - alert: WulanStalledWrites
+        expr: min by (cluster) (wulan_cluster_stalled_shards and on (cluster, instance) wulan:current) > 0
+        for: 20s
+        labels: { severity: page }
+        annotations:
+          summary: "The writes of {{ $value }} shards time out."
+          description: Reconnect or restart the offline nodes, or run `wulan admin confirm-stopped` for those whose processes have stopped. Health names the cause in stalled_writes.
+
       - alert: WulanNoMaster
         expr: max by (cluster) (wulan_cluster_master_reachable) == 0
         for: 20s

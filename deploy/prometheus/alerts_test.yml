@@ -21,6 +21,23 @@ tests:
           - exp_labels: { cluster: c, severity: page }
             exp_annotations: { summary: "2 shards have no primary." }
 
+  - name: Stalled writes fire
+    interval: 10s
+    input_series:
+      - series: 'wulan_cluster_master_reachable{cluster="c",instance="a"}'
+        values: 1x200
+      - series: 'wulan_cluster_stalled_shards{cluster="c",instance="a"}'
+        values: 0x6 2x190
+    alert_rule_test:
+      - { alertname: WulanStalledWrites, eval_time: 60s }
+      - alertname: WulanStalledWrites
+        eval_time: 100s
+        exp_alerts:
+          - exp_labels: { cluster: c, severity: page }
+            exp_annotations:
+              summary: "The writes of 2 shards time out."
+              description: Reconnect or restart the offline nodes, or run `wulan admin confirm-stopped` for those whose processes have stopped. Health names the cause in stalled_writes.
+
   - name: A lost master fires once no node has one
     interval: 10s
     input_series:

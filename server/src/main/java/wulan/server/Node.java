@@ -164,6 +164,10 @@ public final class Node implements Closeable {
     gracefulStop.stopNode();
   }
 
+  ProcessRuntime getRuntime() {
+    return runtime;
+  }
+
   /** Stops at once, as a kill would, and releases the threads, ports and files. */
   @Override
   public void close() throws IOException {

@@ -16,10 +16,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import picocli.CommandLine;
 import wulan.runtime.Json;
+import wulan.runtime.Unit;
+import wulan.runtime.network.Lane;
 import wulan.runtime.network.NodeAddress;
 import wulan.server.launcher.NodeClient;
 import wulan.server.launcher.NodeProcess;
@@ -94,6 +97,30 @@ public final class TestCluster implements AutoCloseable {
   /** Stops a node without a hand-over, as a kill would. */
   public void stopNode(int index) throws IOException {
     runningNodes.remove(index).close();
+  }
+
+  /** Stops nodes as a kill would, with no state version of the master on node-0 in between. */
+  void stopNodesAtOnce(int... indices) throws IOException {
+    CompletableFuture<Unit> blocked = new CompletableFuture<>();
+    CompletableFuture<Unit> stopped = new CompletableFuture<>();
+    runningNodes
+        .get(0)
+        .getRuntime()
+        .getLane(Lane.Kind.STATE)
+        .scheduler()
+        .executeTask(
+            () -> {
+              blocked.complete(Unit.INSTANCE);
+              stopped.join();
+            });
+    blocked.join();
+    try {
+      for (int index : indices) {
+        stopNode(index);
+      }
+    } finally {
+      stopped.complete(Unit.INSTANCE);
+    }
   }
 
   /** Stops a node as SIGTERM does. */

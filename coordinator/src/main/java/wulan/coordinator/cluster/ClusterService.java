@@ -206,6 +206,7 @@ public final class ClusterService {
         contact == null ? null : contact.master(),
         appliedVersion,
         contact == null ? 0 : Math.max(0, contact.reply().version() - appliedVersion),
+        contact == null ? 0 : contact.reply().stalledVersion(),
         view.hasRecentLease(),
         delayNanos.getAsLong(),
         stopping,

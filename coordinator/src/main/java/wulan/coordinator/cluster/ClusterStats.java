@@ -10,6 +10,7 @@ import wulan.runtime.network.NodeAddress;
  * @param refusal why the node and the latest master that answered refuse each other, or null
  * @param masterAddress the master that answers this node's heartbeats, or null
  * @param versionLag how far the applied version is behind the master's latest heartbeat reply
+ * @param stalledVersion the version from which on the master can acknowledge none, or 0
  * @param delayNanos the recent delay of the data loop or the disk, which heartbeats report
  * @param stopping whether the process has begun a graceful stop
  * @param voterWaitReason why this master-eligible node cannot vote, or null
@@ -23,6 +24,7 @@ public record ClusterStats(
     @Nullable NodeAddress masterAddress,
     long appliedVersion,
     long versionLag,
+    long stalledVersion,
     boolean leaseValid,
     long delayNanos,
     boolean stopping,

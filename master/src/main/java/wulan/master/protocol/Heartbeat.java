@@ -34,6 +34,7 @@ public record Heartbeat(
    * @param receiverBootId the process whose heartbeat of {@code sentNanos} is answered
    * @param historyMissing whether the master lacks the receiver's position, and so ignores it
    * @param mayJoin false while the failure detector keeps the receiver out
+   * @param stalledVersion the lowest unacknowledged version if it has been so for seconds, or 0
    */
   @TypeId(504)
   public record Reply(
@@ -47,7 +48,8 @@ public record Heartbeat(
       long version,
       long hash,
       long confirmationAgeNanos,
-      boolean mayJoin)
+      boolean mayJoin,
+      @Since(value = 5, droppable = true) long stalledVersion)
       implements Message {}
 
   /** Asks for a heartbeat at once: after an election, and after a connection has failed. */

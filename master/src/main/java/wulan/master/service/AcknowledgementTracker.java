@@ -32,6 +32,9 @@ final class AcknowledgementTracker {
   private static final int MAX_WAITER_COUNT = 32_768;
   private static final int MAX_SAMPLE_COUNT = 1024;
 
+  /** Longer than the detection of a failure, which a version can have to wait for. */
+  private static final long STALL_NANOS = Nanos.ofSeconds(3);
+
   private record Commit(long version, long nanos) {}
 
   private record Waiter(long version, long deadlineNanos, Callback<Unit> callback) {}
@@ -49,6 +52,12 @@ final class AcknowledgementTracker {
   private ClusterState state = ClusterState.EMPTY;
   private Set<NodeId> replacedNodes = Set.of();
   private @Nullable Cancellable timer;
+
+  /** The lowest unacknowledged version at the latest tick, or 0, and since when it has been. */
+  private long awaitedVersion;
+
+  private long awaitedSinceNanos;
+  private volatile long stalledVersion;
 
   AcknowledgementTracker(Scheduler scheduler, Publisher publisher, NodeProgressTable nodeProgress) {
     this.scheduler = scheduler;
@@ -83,6 +92,11 @@ final class AcknowledgementTracker {
     completeSatisfiedWaiters();
   }
 
+  /** Callable from any thread. */
+  long getStalledVersion() {
+    return stalledVersion;
+  }
+
   double computeOpenWitnessShare() {
     return barrier.computeOpenShare();
   }
@@ -112,6 +126,13 @@ final class AcknowledgementTracker {
         .values()
         .forEach(queue -> queue.removeIf(waiter -> waiter.deadlineNanos() < nowNanos));
     advanceBarrier();
+    long acknowledgedVersion = barrier.getAcknowledgedVersion();
+    long version = acknowledgedVersion < state.version() ? acknowledgedVersion + 1 : 0;
+    if (version != awaitedVersion) {
+      awaitedVersion = version;
+      awaitedSinceNanos = nowNanos;
+    }
+    stalledVersion = nowNanos - awaitedSinceNanos >= STALL_NANOS ? version : 0;
   }
 
   /** Fails the waiters with {@code failure}. No other method is called afterwards. */

@@ -249,7 +249,8 @@ final class HeartbeatServer {
                 state.version(),
                 state.hash(),
                 0,
-                mayJoin));
+                mayJoin,
+                current.masterTerm.getStalledVersion()));
   }
 
   private void forwardHeartbeats(Session current) {

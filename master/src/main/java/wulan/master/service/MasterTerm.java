@@ -173,6 +173,11 @@ final class MasterTerm implements MasterContext {
     return requests.getCurrentResults().computeResults(inputs, function);
   }
 
+  /** See {@link Heartbeat.Reply#stalledVersion}. Callable from any thread. */
+  long getStalledVersion() {
+    return acknowledgements.getStalledVersion();
+  }
+
   void handleSubmit(
       NodeIdentity sender, MasterCalls.Submit submit, Callback<MasterCalls.Outcome> reply) {
     // Another term can have answered the request since an attempt for an earlier term was sent.

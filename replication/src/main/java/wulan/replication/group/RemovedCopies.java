@@ -50,7 +50,7 @@ public final class RemovedCopies {
         + (nodeNames.isEmpty() ? "an unreachable node" : "node " + List.copyOf(nodeNames))
         + " may still answer searches without the latest writes. The elected master must confirm"
         + " that the node has applied the removal, has restarted, or has lost its state lease,"
-        + " which takes at least half of the data nodes that are lease witnesses. Reconnect or"
-        + " restart the offline nodes, or run `wulan admin forget` for those that are stopped";
+        + " which can take half of the data nodes that are lease witnesses. "
+        + RemovalFence.REMEDY;
   }
 }

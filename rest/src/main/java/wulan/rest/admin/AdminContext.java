@@ -33,6 +33,7 @@ import wulan.state.ClusterState;
 import wulan.state.ClusterView;
 import wulan.state.MasterClient;
 import wulan.state.MasterRequest;
+import wulan.state.index.IndexState;
 import wulan.state.node.NodeInfo;
 
 /**
@@ -219,8 +220,25 @@ public record AdminContext(
     }
     return ClusterWarnings.listMissingVoters(state).isEmpty()
             && ClusterWarnings.listStalledNodes(state).isEmpty()
-        ? qualified
+        ? qualifyByWriteStalls(state, state.indices().values(), qualified)
         : qualified.addHealth(Health.DEGRADED);
+  }
+
+  /** Returns {@code health}, as yellow if rebuilt shards of {@code indices} await a fence. */
+  public Health qualifyByWriteStalls(
+      ClusterState state, Collection<IndexState> indices, Health health) {
+    return hasStalledVersion() && findWriteStalls(state, indices).shardCount() > 0
+        ? health.addHealth(Health.DEGRADED)
+        : health;
+  }
+
+  /** Returns whether the master has been unable to acknowledge a version for seconds. */
+  public boolean hasStalledVersion() {
+    return clusterStats.get().stalledVersion() > 0;
+  }
+
+  public WriteStalls findWriteStalls(ClusterState state, Collection<IndexState> indices) {
+    return WriteStalls.findStalls(state, indices, clusterStats.get().stalledVersion());
   }
 
   /** Runs {@code action} under the state lease, or at once with {@code local=true}. */

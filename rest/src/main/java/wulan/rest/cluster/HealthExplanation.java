@@ -24,6 +24,10 @@ record HealthExplanation(AdminContext context, ClusterState state, List<IndexSta
 
   void renderReasons(ObjectNode json, Health.Status status) {
     renderWaits(json, status);
+    context
+        .findWriteStalls(state, indices)
+        .reasons()
+        .forEach(reason -> json.withArrayProperty("stalled_writes").add(reason));
     renderRetainedFiles(json);
     renderLostDocuments(json);
     ClusterWarnings.listMissingVoters(state)

@@ -90,7 +90,7 @@ public record HealthHandler(AdminContext context) implements RestHandler {
     }
     // What this node adds to the status can change while the version stays.
     long version =
-        context.hasMaster() && context.qualifyHealth(Health.EMPTY).equals(Health.EMPTY)
+        context.hasMaster() && !context.hasStalledVersion() && context.qualifyHealth(Health.EMPTY).equals(Health.EMPTY)
             ? state.version()
             : 0;
     if (version != checkedVersion || version == 0 || remainingNanos <= 0) {
@@ -104,7 +104,7 @@ public record HealthHandler(AdminContext context) implements RestHandler {
       Health health =
           query.expression().isEmpty()
               ? context.qualifyClusterHealth(state, indexHealth)
-              : context.qualifyHealth(indexHealth);
+              : context.qualifyByWriteStalls(state, indices, context.qualifyHealth(indexHealth));
       boolean met =
           !indexMissing && query.condition().isMet(health, Nodes.listOnlineNodes(state).size());
       if (met || remainingNanos <= 0) {

@@ -146,6 +146,7 @@ final class StatusCollector {
                       ? null
                       : context.describeIsolation(),
                   context.qualifyClusterHealth(map.state(), map.health()),
+                  context.findWriteStalls(map.state(), map.state().indices().values()),
                   versions,
                   copyStats,
                   latestNodeStats,

@@ -13,6 +13,7 @@ import wulan.rest.admin.ClusterWarnings;
 import wulan.rest.admin.Health;
 import wulan.rest.admin.NodeStats;
 import wulan.rest.admin.Nodes;
+import wulan.rest.admin.WriteStalls;
 import wulan.runtime.Json;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
@@ -31,6 +32,7 @@ record StatusReport(
     boolean masterReachable,
     @Nullable String isolation,
     Health health,
+    WriteStalls writeStalls,
     Map<NodeId, StatusCollector.AppliedVersion> versions,
     Map<NodeId, CopyStatsResponse> copyStats,
     Map<NodeId, NodeStats> nodeStats,
@@ -86,6 +88,7 @@ record StatusReport(
     } else if (isolation != null) {
       warnings.add("This node serves no client: " + isolation + ".");
     }
+    warnings.addAll(writeStalls.reasons());
     addWarning(
         warnings,
         "These nodes did not respond within 1 s, so requests that need their copies wait or fail: %s.",

@@ -73,6 +73,10 @@ final class HealthMetrics implements MultiCollector {
             policy -> SnapshotSchedules.computeOverdueMillis(policy) / 1000),
         createGauge("red_shards", "Shards without an active primary", figures.redCount()),
         createGauge(
+            "stalled_shards",
+            "Shards with a primary whose writes time out",
+            context.findWriteStalls(state, state.indices().values()).shardCount()),
+        createGauge(
             "damaged_shards", "Shards with a lost or corrupt document", figures.damagedCount()),
         createGauge(
             "master_reachable",

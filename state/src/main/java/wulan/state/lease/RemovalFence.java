@@ -16,6 +16,11 @@ import wulan.state.shard.ShardRouting;
  * writes and refreshes are answered only after that.
  */
 public record RemovalFence(NodeId nodeId, long version) {
+  /** How an operator ends a wait for fences. Errors, health and the status page all name it. */
+  public static final String REMEDY =
+      "Reconnect or restart the offline nodes, or run `wulan admin confirm-stopped` for those whose"
+          + " processes have stopped";
+
   /**
    * Returns the fences of the routing that follows {@code previous} in state version {@code
    * version}. A fence ends only when its version is acknowledged.
