@@ -72,8 +72,11 @@ public final class LeaseHolder {
   /** The first round whose fallback is still racing the voters, or 0. */
   private long racingRoundNanos;
 
-  /** Until then, the witnesses are asked only if the voters are silent instead of late. */
+  /** Until then, the witnesses are asked only if the voters are silent, or later than before. */
   private long suspensionEndNanos;
+
+  /** The lag of the voters, in whole rounds, at which the witnesses have last been raced. */
+  private long racedLagNanos;
 
   public LeaseHolder(NodeIdentity identity) {
     this.identity = identity;
@@ -97,7 +100,14 @@ public final class LeaseHolder {
     long answerNanos = computeAnswerNanos(GrantorGroup.Kind.VOTERS);
     silentRoundCount = answerNanos > voterAnswerNanos ? 0 : silentRoundCount + 1;
     voterAnswerNanos = answerNanos;
-    boolean suspended = nowNanos < suspensionEndNanos && !hasLostVoters();
+    long lagNanos = roundNanos - answerNanos;
+    boolean suspended =
+        nowNanos < suspensionEndNanos
+            && !hasLostVoters()
+            && lagNanos < racedLagNanos + LeaseTimeouts.RENEWAL_INTERVAL_NANOS / 2;
+    if (!suspended) {
+      racedLagNanos = lagNanos;
+    }
     boolean fallsBack = !suspended && answerNanos < roundNanos;
     boolean asksAll = fallsBack || nowNanos >= nextKeepaliveNanos;
     if (asksAll) {
@@ -258,6 +268,7 @@ public final class LeaseHolder {
       racingRoundNanos = 0;
       suspensionEndNanos = 0;
     } else if (computeAnswerNanos(GrantorGroup.Kind.VOTERS) >= racingRoundNanos) {
+      racedLagNanos = Math.max(racedLagNanos, roundNanos - racingRoundNanos);
       racingRoundNanos = 0;
       suspensionEndNanos = roundNanos + LeaseTimeouts.FALLBACK_SUSPENSION_NANOS;
     }

@@ -75,6 +75,25 @@ class LeaseHolderTest {
     assertThat(fullRoundCount).isEqualTo(2);
   }
 
+  /** Rule 9. The voters outrun a fallback, and then answer each round only in the next one. */
+  @Test
+  void suspensionEndsWhenTheVotersBecomeLater() {
+    answerRound(startRound(), voters, 0);
+    LeaseHolder.Round raced = startRound();
+    holder.recordFallback();
+    answerRound(raced, voters, 0);
+    LeaseHolder.Round late = startRound();
+    assertThat(late.addresses()).isEqualTo(listAddresses(voters));
+    assertThat(late.fallbackAddresses()).isEmpty();
+
+    LeaseHolder.Round next = startRound();
+    answerRound(late, voters, 0);
+    assertThat(next.addresses()).containsAll(listAddresses(witnesses));
+    answerRound(next, witnesses, 0);
+
+    assertThat(startRound().addresses()).containsAll(listAddresses(witnesses));
+  }
+
   /** Rule 7. */
   @Test
   void replyFromAnotherAddressDoesNotCount() {
