@@ -130,7 +130,8 @@ record GracefulStop(
     }
     LOG.info("delaying the stop for at most {} ms: {}", Nanos.toMillis(timeoutNanos), blocker);
     long startNanos = System.nanoTime();
-    waitWhile(() -> findStopBlocker(precedence) != null, timeoutNanos, CATCH_UP_POLL_INTERVAL_NANOS);
+    waitWhile(
+        () -> findStopBlocker(precedence) != null, timeoutNanos, CATCH_UP_POLL_INTERVAL_NANOS);
     blocker = findStopBlocker(precedence);
     if (blocker != null) {
       LOG.warn("stopping after --shutdown-catch-up-timeout, although {}", blocker);

@@ -49,7 +49,8 @@ class StopCheckScenarioTest {
       int replicaCount,
       int failedIndex) {
     ClusterShape shape =
-        ClusterShape.createShape(dataNodeCount, zoneCount).withMasters(masterCount, mastersHoldData);
+        ClusterShape.createShape(dataNodeCount, zoneCount)
+            .withMasters(masterCount, mastersHoldData);
     startCluster(SEED, shape, replicaCount, failedIndex);
     List<Integer> approvedMasks =
         IntStream.range(1, 1 << checked.cluster.listNodes().size())

@@ -130,7 +130,8 @@ class WitnessLossScenarioTest {
       int masterCount, int dataNodeCount, boolean mastersHoldData) {
     fixture =
         new LeaseFixture(
-            1, ClusterShape.createShape(dataNodeCount, 1).withMasters(masterCount, mastersHoldData));
+            1,
+            ClusterShape.createShape(dataNodeCount, 1).withMasters(masterCount, mastersHoldData));
     startNodes();
     fixture.cluster.listMasters().forEach(fixture::stopNode);
     if (!mastersHoldData) {

@@ -20,8 +20,8 @@ import wulan.state.shard.ShardCopy;
 import wulan.state.shard.ShardRouting;
 
 /**
- * The shards that have a primary, but whose writes time out. Health, the status page and the metrics
- * all report them from here.
+ * The shards that have a primary, but whose writes time out. Health, the status page and the
+ * metrics all report them from here.
  *
  * @param reasons one text for each cause, with its remedy
  */

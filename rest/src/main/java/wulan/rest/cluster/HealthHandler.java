@@ -90,7 +90,9 @@ public record HealthHandler(AdminContext context) implements RestHandler {
     }
     // What this node adds to the status can change while the version stays.
     long version =
-        context.hasMaster() && !context.hasStalledVersion() && context.qualifyHealth(Health.EMPTY).equals(Health.EMPTY)
+        context.hasMaster()
+                && !context.hasStalledVersion()
+                && context.qualifyHealth(Health.EMPTY).equals(Health.EMPTY)
             ? state.version()
             : 0;
     if (version != checkedVersion || version == 0 || remainingNanos <= 0) {

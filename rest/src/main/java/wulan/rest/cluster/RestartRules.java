@@ -100,7 +100,8 @@ public final class RestartRules {
         && 2 * voterIds.size() > voterCount
         && 2
                 * voterIds.stream()
-                    .filter(voterId -> VoterWitnesses.keepsWriteQuorum(state, voterId, remainingIds))
+                    .filter(
+                        voterId -> VoterWitnesses.keepsWriteQuorum(state, voterId, remainingIds))
                     .count()
             <= voterCount;
   }

@@ -128,7 +128,8 @@ class RestartRulesTest {
   void soleCopyWaitsForASlowCopyOnceItsStopIsAnnounced(boolean announced, boolean expected) {
     ClusterState state = createStateWithSlowReplica(false, announced);
 
-    assertThat(RestartRules.findStopBlocker(state, new NodeId(1), _ -> true) != null).isEqualTo(expected);
+    assertThat(RestartRules.findStopBlocker(state, new NodeId(1), _ -> true) != null)
+        .isEqualTo(expected);
   }
 
   @Test
