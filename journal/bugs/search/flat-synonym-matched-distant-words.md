@@ -14,4 +14,4 @@ Verifying each hit on its source was rejected on paper: a query has no access to
 
 **Cost.** In a new index with such a filter, the added positions count for the field's length and for a `slop`, so scores differ from OpenSearch's. A sloppy phrase with about ten synonyms of several words exceeds the clause limit, as with `synonym_graph`. Times were not measured.
 
-**Tests.** In `OwnTextTest`: `requiresAdjacentWordsOfAPhraseWithAFlatIndexSynonym`, `findsNoPhraseAcrossAWordBesideAFlatIndexSynonym` and `keepsTheWordsOfASloppyPhraseCloseIfItsPathsExceedTheClauseLimit`. `-Dwulan.analysisVersion=4` runs them on the earlier rules, where the second fails.
+**Tests.** In `OwnTextTest`: `requiresAdjacentWordsOfAPhraseWithAFlatIndexSynonym`, `findsNoPhraseAcrossAWordBesideAFlatIndexSynonym` and `keepsTheWordsOfASloppyPhraseCloseIfItsPathsExceedTheClauseLimit`. `-Dwulan.analysisVersion=4` runs them on the earlier rules, where the second fails; `findsNoPhraseAcrossAWordInAnIndexOfAnalysisVersion4` is expected to fail.

@@ -473,7 +473,7 @@ class JobScenarioTest extends JobScenarioFixture {
         .getNetwork()
         .addFilter(
             (source, destination, message) ->
-                source.equals(formerOwner) || destination.equals(formerOwner)
+                (source.equals(formerOwner) || destination.equals(formerOwner))
                     ? hasKind(message, "RunBatch")
                     : !hasKind(message, "RunBatch") && !hasKind(message, "SummaryRequest"));
 

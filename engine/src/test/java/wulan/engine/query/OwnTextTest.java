@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.engine.analysis.TokenGraph;
 import wulan.engine.cases.LocalIndices;
 import wulan.engine.cases.Scenario;
@@ -440,6 +441,16 @@ class OwnTextTest {
         }
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Such an index has every term and position of [cell phone case] for [hp red case].",
+      withExceptions = AssertionError.class)
+  void findsNoPhraseAcrossAWordInAnIndexOfAnalysisVersion4() throws IOException {
+    analysisVersion = 4;
+
+    findsNoPhraseAcrossAWordBesideAFlatIndexSynonym("flat");
   }
 
   @ParameterizedTest
