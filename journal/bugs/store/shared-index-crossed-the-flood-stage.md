@@ -12,7 +12,7 @@ As for the flood stage itself, the stores' uncommitted bytes count as used. For 
 A refusal drops a speculative index, because the backoff of its imports would delay the build that the first searches start. Every drop now logs its reason.
 
 **Cost.** A node whose disk is within four times the size of its shared files of the flood stage has no shared index, and searches more slowly. Within that distance of the low watermark, the first searches after a load wait for their build.
-An index that is searched can still take a disk past the high watermark, so that copies move. An index that a restart has restored counts as searched.
+The high watermark was left to [a later fix](shared-index-crossed-the-high-watermark.md). An index that a restart has restored counts as searched.
 
 **Tests.** `SpeculativeBuildTest.importsNothingPastAWatermark` and `isDroppedBeforeTheLowWatermark`, `SharedIndexTest.staysBelowTheFloodStageButNotTheLowWatermark`,
 and `FullDiskTest.reservedBytesFollowTheWatermarksAndTheUncommittedBytes`.

@@ -154,6 +154,7 @@ final class NodeAssembly implements Closeable {
           .getSharedIndexes()
           .setDiskReserves(
               () -> replication.computeReservedDiskBytes(ClusterSettings.FLOOD_STAGE_WATERMARK),
+              () -> replication.computeReservedDiskBytes(ClusterSettings.HIGH_WATERMARK),
               () -> replication.computeReservedDiskBytes(ClusterSettings.LOW_WATERMARK));
     }
   }

@@ -550,7 +550,7 @@ class SharedIndexTest {
   @Test
   void staysBelowTheFloodStageButNotTheLowWatermark() throws IOException {
     openGroup(Long.MAX_VALUE);
-    provider.getSharedIndexes().setDiskReserves(() -> 50L << 30, () -> 150L << 30);
+    provider.getSharedIndexes().setDiskReserves(() -> 50L << 30, () -> 0, () -> 150L << 30);
     usableBytes = 100L << 30;
     searchUntilServed(SHARD_COUNT);
     long importedDocCount = provider.getSharedIndexes().computeStats().importedDocCount();
@@ -565,6 +565,27 @@ class SharedIndexTest {
         .isEqualTo(importedDocCount);
 
     usableBytes = 100L << 30;
+    searchUntilServed(SHARD_COUNT);
+  }
+
+  @Test
+  void takesNoDiskPastTheHighWatermark() throws IOException {
+    openGroup(Long.MAX_VALUE);
+    provider.getSharedIndexes().setDiskReserves(() -> 50L << 30, () -> 100L << 30, () -> 150L << 30);
+    usableBytes = 101L << 30;
+    searchUntilServed(SHARD_COUNT);
+    long importedDocCount = provider.getSharedIndexes().computeStats().importedDocCount();
+
+    usableBytes = (100L << 30) + 1;
+    searchUntil(
+        () -> provider.getSharedIndexes().computeStats().dropCount() > 0 && hasNoSharedFile());
+    int readCount = usageReadCount.get();
+    searchUntil(() -> usageReadCount.get() > readCount + 3);
+    assertThat(provider.getSharedIndexes().computeStats().importedDocCount())
+        .isEqualTo(importedDocCount);
+
+    // The stores alone are past the watermark.
+    usableBytes = 90L << 30;
     searchUntilServed(SHARD_COUNT);
   }
 

@@ -60,7 +60,7 @@ class SpeculativeBuildTest {
     provider = TestIndices.createProvider(directory, schemas, limits, StoreDirectory::new);
     provider
         .getSharedIndexes()
-        .setDiskReserves(() -> floodStageReservedBytes, () -> lowWatermarkReservedBytes);
+        .setDiskReserves(() -> floodStageReservedBytes, () -> 0, () -> lowWatermarkReservedBytes);
     group = new SearchedGroup(provider, schemas, SHARD_COUNT);
     // Otherwise, a pause of this thread could count as the end of the load.
     provider.getSharedIndexes().setEnabled(false);

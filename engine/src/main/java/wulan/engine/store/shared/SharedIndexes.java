@@ -112,6 +112,7 @@ public final class SharedIndexes implements Closeable {
   private final Map<IndexUuid, SharedIndex> indexesByUuid = new ConcurrentHashMap<>();
 
   private volatile LongSupplier floodStageReserve = () -> 0;
+  private volatile LongSupplier highWatermarkReserve = () -> 0;
   private volatile LongSupplier lowWatermarkReserve = () -> 0;
   private volatile boolean enabled = true;
   private volatile long tick;
@@ -168,10 +169,10 @@ public final class SharedIndexes implements Closeable {
   }
 
   /**
-   * Sets the suppliers of the free bytes at which the disk reaches the flood stage and the low
-   * watermark. No index uses the former, and a speculative one uses neither. Any thread calls them.
+   * Sets the suppliers of the free bytes at which the disk reaches each watermark. No index uses the flood stage or takes the disk past the high watermark, and a speculative one also stays below the low one. Any thread calls them.
    */
-  public void setDiskReserves(LongSupplier floodStageBytes, LongSupplier lowWatermarkBytes) {
+  public void setDiskReserves(LongSupplier floodStageBytes, LongSupplier highWatermarkBytes, LongSupplier lowWatermarkBytes) {
+    highWatermarkReserve = highWatermarkBytes;
     floodStageReserve = floodStageBytes;
     lowWatermarkReserve = lowWatermarkBytes;
   }
@@ -269,9 +270,8 @@ public final class SharedIndexes implements Closeable {
   void prepareDirectory(long byteCount, boolean isSpeculative) throws IOException {
     Files.createDirectories(files.getDirectory().getPath());
     files.checkFreeSpace(
-        computeReservedBytes(isSpeculative)
-            + byteCount
-            + FREE_SPACE_FACTOR_TO_WRITE * (computeFileBytes() + byteCount),
+        byteCount + Math.max(computeReservedBytes(isSpeculative)
+            + FREE_SPACE_FACTOR_TO_WRITE * (computeFileBytes() + byteCount), computeHighWatermarkBytes(MIN_FREE_BYTES)),
         isSpeculative ? "a speculative shared index" : "a shared index");
   }
 
@@ -279,6 +279,17 @@ public final class SharedIndexes implements Closeable {
     return MIN_FREE_BYTES
         + Math.max(
             floodStageReserve.getAsLong(), isSpeculative ? lowWatermarkReserve.getAsLong() : 0);
+  }
+
+  /**
+   * Returns the free bytes that keep the disk {@code marginBytes} below the high watermark. Returns
+   * 0 if it is past that without the shared files too, so that dropping them prevents no move.
+   */
+  private long computeHighWatermarkBytes(long marginBytes) {
+    long reservedBytes = highWatermarkReserve.getAsLong();
+    return files.getDirectory().getUsableBytes() + computeFileBytes() < reservedBytes
+        ? 0
+        : reservedBytes + marginBytes;
   }
 
   /**
@@ -298,7 +309,7 @@ public final class SharedIndexes implements Closeable {
     }
     long usableBytes = files.getDirectory().getUsableBytes();
     long requiredBytes =
-        computeReservedBytes(isSpeculative) + FREE_SPACE_FACTOR_TO_KEEP * computeFileBytes();
+        Math.max(computeReservedBytes(isSpeculative) + FREE_SPACE_FACTOR_TO_KEEP * computeFileBytes(), computeHighWatermarkBytes(MIN_FREE_BYTES / 2));
     if (usableBytes >= requiredBytes) {
       return false;
     }
