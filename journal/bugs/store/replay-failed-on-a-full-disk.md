@@ -8,6 +8,6 @@
 
 **Fix.** A tail that the disk refuses becomes a segment on the heap, which the next commit writes. Unwritten values count against the same budget. Keeping the space of the uncommitted files was rejected, because the directories that 0.4.0 left no longer have it. The backoff is reset only after the replay.
 
-**Cost.** Up to three eighths of the heap while the disk is full. A replay that needs more still fails until space is free.
+**Cost.** Up to three eighths of the heap while the disk is full. A replay that needs more [uses the memory of the block cache](replay-exceeded-the-heap.md).
 
 **Tests.** `FullDiskReplayTest`.

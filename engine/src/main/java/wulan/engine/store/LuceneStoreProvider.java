@@ -130,7 +130,7 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
       Function<Path, StoreDirectory> sharedDirectoryFactory)
       throws IOException {
     this.directoryFactory = directoryFactory;
-    cache = new BlockCache(maintenance.getLimits().blockCacheBytes());
+    cache = maintenance.blockCache;
     this.directory = Files.createDirectories(directory).toRealPath();
     this.schemas = schemas;
     Compression.loadLibrary(this.directory);

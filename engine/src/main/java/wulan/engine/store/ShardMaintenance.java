@@ -253,7 +253,7 @@ final class ShardMaintenance {
     long bytes = usage.getUnflushedBytes();
     // The tails leave half of their heap to the files that the disk has refused.
     long nodeBytes =
-        node.getUsedBytes() + Math.min(node.overflow.getUsedBytes(), limits.tailBudgetBytes());
+        node.getUsedBytes() + Math.min(node.overflow.getHeapBytes(), limits.tailBudgetBytes());
     return bytes > 3 * MAX_TAIL_BYTES
         || (nodeBytes > 2 * limits.tailBudgetBytes()
             && bytes * node.getShardCount() > limits.tailBudgetBytes());

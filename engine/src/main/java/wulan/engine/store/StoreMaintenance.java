@@ -1,5 +1,6 @@
 package wulan.engine.store;
 
+import wulan.engine.store.file.BlockCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.io.Closeable;
@@ -50,6 +51,7 @@ final class StoreMaintenance implements Closeable {
   private final BackgroundBudget budget;
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicLong pinnedBytes = new AtomicLong();
+  final BlockCache blockCache;
   final OverflowBudget overflow;
   final Semaphore largeWritePermits;
   private final Set<ShardMaintenance> shards = ConcurrentHashMap.newKeySet();
@@ -82,7 +84,8 @@ final class StoreMaintenance implements Closeable {
     this.budget = budget;
     this.formatVersion = formatVersion;
     this.limits = limits;
-    overflow = new OverflowBudget(memory.heap, limits.getOverflowBytes());
+    blockCache = new BlockCache(limits.blockCacheBytes());
+    overflow = new OverflowBudget(memory.heap, limits.getOverflowBytes(), blockCache);
     largeWritePermits =
         new Semaphore(Math.clamp(limits.tailBudgetBytes() / LARGE_WRITE_BYTES, 1, 64));
     int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);

@@ -50,11 +50,6 @@ final class StoreState {
 
   private volatile boolean soleCopy;
 
-  /** The unwritten values that count against {@link #overflow}, and not as a part of the tail. */
-  private long overflowValueBytes;
-
-  private @Nullable OverflowBudget overflow;
-
   /** Takes its own references to {@code committed} and {@code values}. */
   StoreState(
       StoreFiles files,
@@ -213,9 +208,8 @@ final class StoreState {
     elapsedMillis = operations.getLast().elapsedMillis();
     uncommittedValueBytes = appender.getUncommittedBytes();
     tail.setGrowthListener(usage.getGrowthListener());
-    releaseWrittenValues();
     usage.updateTail(
-        tail.getMemoryBytes() + appender.getUnwrittenBytes() - overflowValueBytes,
+        tail.getMemoryBytes() + appender.getBufferedBytes(),
         tail.getDocCount());
   }
 
@@ -266,7 +260,6 @@ final class StoreState {
       appender.prepareCommit();
       uncommittedValueBytes = 0;
     }
-    releaseWrittenValues();
     return replaceTail(usage);
   }
 
@@ -274,18 +267,8 @@ final class StoreState {
   synchronized Checkpoint sealTailOnHeap(TailUsage usage, OverflowBudget budget)
       throws IOException {
     health.ensureOpen();
-    releaseWrittenValues();
-    budget.reserveBytes(appender.getUnwrittenBytes() - overflowValueBytes);
-    overflow = budget;
-    overflowValueBytes = appender.getUnwrittenBytes();
+    appender.moveToOverflow(budget);
     return replaceTail(usage);
-  }
-
-  private void releaseWrittenValues() {
-    if (overflow != null && overflowValueBytes > appender.getUnwrittenBytes()) {
-      overflow.releaseBytes(overflowValueBytes - appender.getUnwrittenBytes());
-      overflowValueBytes = appender.getUnwrittenBytes();
-    }
   }
 
   private Checkpoint replaceTail(TailUsage usage) throws IOException {
@@ -363,7 +346,6 @@ final class StoreState {
     if (health.markClosed()) {
       feed.close();
       IOUtils.closeWhileHandlingException(appender);
-      releaseWrittenValues();
       snapshot.close();
       segments.close();
     }

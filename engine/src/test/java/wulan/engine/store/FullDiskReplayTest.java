@@ -49,17 +49,29 @@ class FullDiskReplayTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A replay on a full disk fails if its files exceed three eighths of the heap.",
-      withExceptions = AssertionError.class)
   void replaysMoreThanTheHeapHasRoomFor(@TempDir Path root) throws IOException {
-    StoreLimits limits = new StoreLimits(1 << 20, TAIL_BUDGET_BYTES, 2048, 2048, 32 << 20, 1 << 20);
-    try (LuceneStoreProvider provider =
-        new LuceneStoreProvider(
-            root,
-            TestIndices.SCHEMAS,
-            new StoreMaintenance(limits),
-            path -> directory = new FaultyDirectory(path))) {
+    try (LuceneStoreProvider provider = createSmallHeapProvider(root, 32 << 20)) {
+      ShardStore store = provider.openStore(SHARD_ID, INDEX);
+      setDiskFull(true);
+
+      store.applyOperations(INDEX, history.addOperations(1500));
+
+      verifyStore(provider, store);
+      setDiskFull(false);
+      store.commitStore(new byte[0]);
+      verifyStore(provider, store);
+      store.close();
+      TestIndices.waitUntil(() -> provider.getBlockCache().getHeldBytes() == 0);
+      verifyStore(provider, provider.openStore(SHARD_ID, INDEX));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A replay on a full disk fails if its files exceed both the heap's and the cache's share.",
+      withExceptions = AssertionError.class)
+  void replaysMoreThanTheMemoryHasRoomFor(@TempDir Path root) throws IOException {
+    try (LuceneStoreProvider provider = createSmallHeapProvider(root, 1 << 20)) {
       ShardStore store = provider.openStore(SHARD_ID, INDEX);
       setDiskFull(true);
 
@@ -68,6 +80,17 @@ class FullDiskReplayTest {
 
       assertThat(String.valueOf(failure)).doesNotContain("the disk is full");
     }
+  }
+
+  private LuceneStoreProvider createSmallHeapProvider(Path root, long blockCacheBytes)
+      throws IOException {
+    StoreLimits limits =
+        new StoreLimits(1 << 20, TAIL_BUDGET_BYTES, 2048, 2048, blockCacheBytes, 1 << 20);
+    return new LuceneStoreProvider(
+        root,
+        TestIndices.SCHEMAS,
+        new StoreMaintenance(limits),
+        path -> directory = new FaultyDirectory(path));
   }
 
   private void setDiskFull(boolean full) {

@@ -1,5 +1,6 @@
 package wulan.engine.store.file;
 
+import java.nio.ByteBuffer;
 import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
@@ -14,7 +15,7 @@ import wulan.engineapi.store.StoreRefusedException;
 
 /**
  * A new file of chunks, each of which can be read as soon as it is appended. The chunks that the
- * disk has no room for stay on the heap until a later write succeeds, so that a full disk fails no
+ * disk has no room for stay in memory until a later write succeeds, so that a full disk fails no
  * committed operation. One thread at a time writes, and any thread reads.
  */
 public final class AppendableFile implements ByteSource, Closeable {
@@ -23,7 +24,12 @@ public final class AppendableFile implements ByteSource, Closeable {
   private final BlockChecksums checksums = new BlockChecksums();
 
   /** By offset. A chunk is removed after it has been written. */
-  private final NavigableMap<Long, byte[]> unwrittenChunks = new ConcurrentSkipListMap<>();
+  private final NavigableMap<Long, ByteBuffer> unwrittenChunks = new ConcurrentSkipListMap<>();
+
+  /** Holds the unwritten chunks before {@link #overflowEndOffset}. */
+  private @Nullable OverflowBudget overflow;
+
+  private long overflowEndOffset;
 
   // Null until the file has been created.
   private @Nullable OutputStream output;
@@ -44,13 +50,27 @@ public final class AppendableFile implements ByteSource, Closeable {
   }
 
   public long getUnwrittenBytes() {
-    Map.Entry<Long, byte[]> first = unwrittenChunks.firstEntry();
+    Map.Entry<Long, ByteBuffer> first = unwrittenChunks.firstEntry();
     return first == null ? 0 : getLength() - first.getKey();
+  }
+
+  /** Returns the part of {@link #getUnwrittenBytes} that no {@link OverflowBudget} holds. */
+  public long getBufferedBytes() {
+    return Math.min(getUnwrittenBytes(), getLength() - overflowEndOffset);
+  }
+
+  /** Passes the unwritten chunks to {@code budget}, until they are written or the output closes. */
+  public void moveToOverflow(OverflowBudget budget) throws StoreRefusedException {
+    overflow = budget;
+    for (Map.Entry<Long, ByteBuffer> chunk : unwrittenChunks.tailMap(overflowEndOffset).entrySet()) {
+      unwrittenChunks.put(chunk.getKey(), budget.storeChunk(chunk.getValue().array()));
+      overflowEndOffset = chunk.getKey() + chunk.getValue().capacity();
+    }
   }
 
   /** Takes ownership of {@code chunk}, and leaves it to {@link #writeChunks}. */
   public void appendChunk(byte[] chunk) {
-    unwrittenChunks.put(getLength(), chunk);
+    unwrittenChunks.put(getLength(), ByteBuffer.wrap(chunk));
     checksums.appendBytes(chunk, 0, chunk.length);
   }
 
@@ -62,9 +82,12 @@ public final class AppendableFile implements ByteSource, Closeable {
   /** Writes the unwritten chunks, without a sync. After a refusal, it can be called again. */
   public void writeChunks() throws StoreRefusedException {
     try {
-      for (Map.Entry<Long, byte[]> first; (first = unwrittenChunks.firstEntry()) != null; ) {
+      for (Map.Entry<Long, ByteBuffer> first; (first = unwrittenChunks.firstEntry()) != null; ) {
         writeChunk(first.getKey(), first.getValue());
         unwrittenChunks.remove(first.getKey());
+        if (first.getKey() < overflowEndOffset) {
+          requireNonNull(overflow).releaseChunk(first.getValue());
+        }
       }
     } catch (IOException exception) {
       writeFailed = true;
@@ -78,10 +101,10 @@ public final class AppendableFile implements ByteSource, Closeable {
     byte[] bytes = new byte[length];
     // Chunks are written in order, so the unwritten ones are a suffix of the range.
     int writtenLength = length;
-    for (Map.Entry<Long, byte[]> chunk :
+    for (Map.Entry<Long, ByteBuffer> chunk :
         unwrittenChunks.subMap(offset, true, offset + length, false).descendingMap().entrySet()) {
       writtenLength = (int) (chunk.getKey() - offset);
-      System.arraycopy(chunk.getValue(), 0, bytes, writtenLength, chunk.getValue().length);
+      chunk.getValue().get(0, bytes, writtenLength, chunk.getValue().capacity());
     }
     if (writtenLength > 0) {
       requireNonNull(input).readPrefix(bytes, writtenLength, offset);
@@ -91,6 +114,10 @@ public final class AppendableFile implements ByteSource, Closeable {
 
   /** Ends the writes. The chunks can still be read. */
   public void closeOutput() throws IOException {
+    if (overflow != null) {
+      unwrittenChunks.headMap(overflowEndOffset).values().forEach(overflow::releaseChunk);
+      overflowEndOffset = 0;
+    }
     IOUtils.close(output);
   }
 
@@ -105,7 +132,7 @@ public final class AppendableFile implements ByteSource, Closeable {
     return directory.getPath().resolve(name).toString();
   }
 
-  private void writeChunk(long offset, byte[] chunk) throws IOException {
+  private void writeChunk(long offset, ByteBuffer chunk) throws IOException {
     if (output == null) {
       output = directory.createFile(name);
     }
@@ -115,7 +142,7 @@ public final class AppendableFile implements ByteSource, Closeable {
       input = file;
     }
     int writtenCount = writeFailed ? Math.toIntExact(file.readLength() - offset) : 0;
-    SyncingStream.writeRange(output, chunk, writtenCount, chunk.length - writtenCount);
+    OverflowBudget.writeChunk(output, chunk, writtenCount);
     writeFailed = false;
   }
 }

@@ -12,17 +12,17 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The content of a file for which the disk has no space. One thread writes it, and any thread reads
+ * The content of a file for which the disk has no space, in an {@link OverflowBudget}. One thread writes it, and any thread reads
  * it after that.
  */
 final class HeapFile extends OutputStream {
   private final OverflowBudget budget;
 
   /** By offset; null once the file is on the disk. */
-  private volatile @Nullable NavigableMap<Long, byte[]> chunks;
+  private volatile @Nullable NavigableMap<Long, ByteBuffer> chunks;
 
   private volatile long length;
-  private long reservedBytes;
+  private boolean released;
 
   HeapFile(OverflowBudget budget) {
     this.budget = budget;
@@ -40,10 +40,12 @@ final class HeapFile extends OutputStream {
 
   @Override
   public synchronized void write(byte[] bytes, int offset, int count) throws IOException {
-    budget.reserveBytes(count);
-    reservedBytes += count;
-    requireNonNull(chunks).put(length, Arrays.copyOfRange(bytes, offset, offset + count));
-    length = reservedBytes;
+    long startOffset = length;
+    if (count > 0) {
+      requireNonNull(chunks)
+          .put(startOffset, budget.storeChunk(Arrays.copyOfRange(bytes, offset, offset + count)));
+    }
+    length = startOffset + count;
   }
 
   /**
@@ -51,32 +53,34 @@ final class HeapFile extends OutputStream {
    * if the file has moved to the disk.
    */
   int readBytes(ByteBuffer target, long offset) {
-    NavigableMap<Long, byte[]> current = chunks;
+    NavigableMap<Long, ByteBuffer> current = chunks;
     if (current == null || offset >= length) {
       return current == null ? 0 : -1;
     }
-    Map.Entry<Long, byte[]> chunk = requireNonNull(current.floorEntry(offset));
+    Map.Entry<Long, ByteBuffer> chunk = requireNonNull(current.floorEntry(offset));
     int start = (int) (offset - chunk.getKey());
-    int count = Math.min(target.remaining(), chunk.getValue().length - start);
-    target.put(chunk.getValue(), start, count);
+    int count = Math.min(target.remaining(), chunk.getValue().capacity() - start);
+    target.put(chunk.getValue().slice(start, count));
     return count;
   }
 
   void copyTo(OutputStream output) throws IOException {
-    for (byte[] chunk : requireNonNull(chunks).values()) {
-      SyncingStream.writeRange(output, chunk, 0, chunk.length);
+    for (ByteBuffer chunk : requireNonNull(chunks).values()) {
+      OverflowBudget.writeChunk(output, chunk, 0);
     }
   }
 
   /** Drops the content, which readers find on the disk from now on. */
   void markWritten() {
-    chunks = null;
     releaseBudget();
+    chunks = null;
   }
 
   /** Ends the reservation. The readers that are still open keep the content. */
   synchronized void releaseBudget() {
-    budget.releaseBytes(reservedBytes);
-    reservedBytes = 0;
+    if (!released) {
+      released = true;
+      requireNonNull(chunks).values().forEach(budget::releaseChunk);
+    }
   }
 }

@@ -1,5 +1,6 @@
 package wulan.engine.store.value;
 
+import wulan.engine.store.file.OverflowBudget;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -103,9 +104,16 @@ public final class ValueAppender implements Closeable {
     return openFile == null ? null : openFile.file;
   }
 
-  /** Returns the heap of the values that the disk has had no room for. */
-  public long getUnwrittenBytes() {
-    return openFile == null ? 0 : openFile.content.getUnwrittenBytes();
+  /** Returns the heap of the values that are neither on the disk nor in an overflow budget. */
+  public long getBufferedBytes() {
+    return openFile == null ? 0 : openFile.content.getBufferedBytes();
+  }
+
+  /** Passes the values that the disk has had no room for to {@code budget}. */
+  public void moveToOverflow(OverflowBudget budget) throws StoreRefusedException {
+    if (openFile != null) {
+      openFile.content.moveToOverflow(budget);
+    }
   }
 
   /** Returns how much of the open file no commit includes. */
@@ -117,7 +125,7 @@ public final class ValueAppender implements Closeable {
   public @Nullable String pollDueSync() {
     OpenFile target = openFile;
     return target != null
-            && getUnwrittenBytes() == 0
+            && target.content.getUnwrittenBytes() == 0
             && target.schedule.pollDueSync(target.content.getLength())
         ? target.name
         : null;
