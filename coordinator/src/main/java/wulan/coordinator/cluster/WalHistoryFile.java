@@ -1,5 +1,8 @@
 package wulan.coordinator.cluster;
 
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import java.util.Set;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -71,12 +74,13 @@ final class WalHistoryFile {
 
   /**
    * Durably records the current WAL, which ends at {@code walPosition}, and returns how far it has
-   * the writes of each of {@code earlierBoots}.
+   * the writes of each of {@code knownBoots}, and of the later processes that this file lists.
    *
    * @param logId the ID in the groups of the WAL, or 0 if they have none
    */
-  List<BootSummary> recordWal(List<BootSummary> earlierBoots, long logId, long walPosition)
+  List<BootSummary> recordWal(List<BootSummary> knownBoots, long logId, long walPosition)
       throws IOException {
+    List<BootSummary> earlierBoots = addLaterBoots(knownBoots);
     if (logId != 0) {
       return limitPositions(earlierBoots, logId, walPosition);
     }
@@ -95,6 +99,27 @@ final class WalHistoryFile {
       }
       return limitPositions(earlierBoots, ORIGINAL_WAL_ID, 0);
     }
+  }
+
+  /**
+   * Release 0.4.0 writes this file but no mirror, so after a rollback the mirror of {@link
+   * MembershipFile} lacks its processes. They count as crashed.
+   */
+  private List<BootSummary> addLaterBoots(List<BootSummary> knownBoots) {
+    List<BootSummary> boots = new ArrayList<>(knownBoots);
+    if (!knownBoots.isEmpty() && content.bootId != 0) {
+      Set<Long> knownIds = knownBoots.stream().map(BootSummary::bootId).collect(Collectors.toSet());
+      List<Long> listedIds =
+          Stream.concat(content.boots.stream().map(Boot::bootId), Stream.of(content.bootId))
+              .toList();
+      for (long bootId : listedIds.reversed()) {
+        if (knownIds.contains(bootId)) {
+          break;
+        }
+        boots.add(knownBoots.size(), new BootSummary(bootId, Long.MAX_VALUE, 0));
+      }
+    }
+    return boots;
   }
 
   /** Gives a WAL without an ID a new one if the original {@code mayBeReplaced} by it. */

@@ -168,15 +168,24 @@ final class MembershipFileTest {
     assertThat(recordBoot(8192)).endsWith(4096L, 8192L);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "The mirror lacks the processes of an earlier release after a rollback.",
-      withExceptions = AssertionError.class)
-  void keepsARolledBackProcessIfTheMembershipFileIsCorrupt() throws IOException {
-    recordBootWithoutHistory();
-    SimulatedDisk.corruptByte(openClusterDirectory().openFile("membership"), 8);
+  /** Release 0.4.0 writes the same files as this one, except for the mirrors. */
+  @ParameterizedTest
+  @ValueSource(strings = {"membership", "wal-history"})
+  void keepsRolledBackProcessesIfOneFileIsCorrupt(String corruptName) throws IOException {
+    Disk directory = openClusterDirectory();
+    List<String> mirrorNames = List.of("membership.mirror", "wal-history.mirror");
+    for (String name : mirrorNames) {
+      directory.renameFile(name, "outdated-" + name);
+    }
+    recordBoot(2048);
+    recordBoot(4096);
+    directory = openClusterDirectory();
+    for (String name : mirrorNames) {
+      directory.renameFile("outdated-" + name, name);
+    }
+    SimulatedDisk.corruptByte(directory.openFile(corruptName), 8);
 
-    assertThat(recordBoot(8192)).containsExactly(8192L, 8192L);
+    assertThat(recordBoot(8192)).containsExactly(2048L, 4096L, 8192L);
   }
 
   /** Adds a process of release 0.2.0, which updates only the membership file. */
