@@ -25,7 +25,7 @@ final class GroupCommitTest {
    * few.
    */
   @ParameterizedTest
-  @CsvSource({"1, 2.5", "2, 4.5", "20, 4.5"})
+  @CsvSource({"1, 2.4", "2, 3.95", "20, 4.3"})
   void writesOfABatchShareFsyncsOnEachNode(int shardCount, double maxSyncsPerBatch) {
     List<ShardId> shardIds = new ArrayList<>(List.of(ShardFixture.SHARD));
     for (int i = 1; i < shardCount; i++) {
