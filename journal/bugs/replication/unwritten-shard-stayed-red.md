@@ -14,6 +14,15 @@ restored from one backup would have started an empty shard in place of a written
 **Cost.** One more state version when an index without replicas is created. Its first write waits for that, so also for a master that fails just then.
 Format version 3 adds `ShardCopy.unconfirmed`.
 
-**Left.** A shard whose process has confirmed it, or is the master, can have taken writes, and still waits for the current disk.
+**Left.** A shard whose process has confirmed it, or is the master, can have taken writes, and still waits for the current disk (R38).
+The same holds for a restored shard whose node is lost before it has a replica. A later review weighed these options, and built none:
+
+| option | verdict |
+|---|---|
+| Confirm at the first write, instead of at the start | The first write of each such shard would need a master. A master outage is far more common than an old disk under an empty shard, and healthy shards are promised to need no master. |
+| Confirm with the master if it answers, and otherwise with the witnesses | It keeps both promises, but marks are per process, so it needs a new witness record. A lost node must also be fenced on those witnesses, and a restore must outlive its completion. |
+| Take the lack of any mark as proof | It covers only a process that has written to no sole copy at all. |
+
+Without one of the first two, the masters see the same messages whether or not a write was acknowledged. No data is at risk: the operator deletes the index, and creates or restores it again.
 
 **Test.** `NewShardScenarioTest`.

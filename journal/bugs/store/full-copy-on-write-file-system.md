@@ -12,5 +12,6 @@ The first version retried only overwrites, and failed at a rename on Btrfs with 
 **Cost.** 64 MiB for each node on those file systems, and nothing on others.
 
 **What remains.** A program that takes each freed block exhausts any reserve: four restarts and a deletion used 61 MiB. `DiskKnownIssuesTest` shows that case. ZFS, bcachefs and APFS are untested.
+A start without any write (R39) was not built. A process that joins without having stored its boot ID makes its own disk look old at the next start, so it would need a read-only role that the masters do not register.
 
 **Test.** `DiskReserveTest`. On the full Btrfs image, a one-node cluster restarted four times, returned every document and deleted an index.

@@ -1,5 +1,6 @@
 package wulan.simulator;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -185,6 +186,53 @@ class OldDiskScenarioTest {
     restoreDisk(primary, new SimulatedDisk());
 
     assertPromoted(replica, false);
+  }
+
+  /** Without proof, the unacknowledged operation of the primary would count as retained files. */
+  @Test
+  void emptyDiskAmongThreeCopiesWaitsForTheSecondIntactOne() {
+    restartWithoutThePrimaryAndWithOneEmptyDisk();
+    simulation.runFor(Nanos.ofSeconds(10));
+
+    startNode(primary);
+
+    assertPromoted(primary, true);
+  }
+
+  @Test
+  void emptyDiskAmongThreeCopiesWaitsOnlyUntilATimeout() {
+    restartWithoutThePrimaryAndWithOneEmptyDisk();
+
+    simulation.runFor(Nanos.ofSeconds(30));
+
+    assertPromoted(replica, false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An unacknowledged tail looks like writes that a second bad disk has lost.",
+      withExceptions = AssertionError.class)
+  void lateCopyWithAnUnacknowledgedOperationNeedsNoOperator() {
+    restartWithoutThePrimaryAndWithOneEmptyDisk();
+    simulation.runFor(Nanos.ofSeconds(60));
+
+    startNode(primary);
+    simulation.runFor(Nanos.ofSeconds(30));
+
+    assertThat(getRouting().retainedFiles()).isEmpty();
+  }
+
+  private void restartWithoutThePrimaryAndWithOneEmptyDisk() {
+    createShard(2);
+    SimulatedNode third = findNodeOtherThan(primary, replica);
+    stopNodes(cluster.listMasters().toArray(SimulatedNode[]::new));
+    stopNodes(replica, third);
+    startWrite();
+    simulation.runFor(Nanos.ofMillis(20));
+    stopNodes(primary);
+    cluster.listMasters().forEach(this::startNode);
+    startNode(replica);
+    restoreDisk(third, new SimulatedDisk());
   }
 
   @Test

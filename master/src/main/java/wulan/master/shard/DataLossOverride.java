@@ -89,12 +89,12 @@ final class DataLossOverride {
    * @param generation the time of the operator's decision in epoch milliseconds, or the operator's
    *     first term
    */
-  static ShardRouting skipLostTerms(ShardRouting routing, long generation) {
+  static ShardRouting skipLostTerms(ShardRouting routing, long generation, int formatVersion) {
     return routing
         .withPrimary(
             PrimaryTerms.computeFirstTerm(routing.primaryTerm(), generation),
             routing.primaryAllocationId())
-        .withNewHistory(false);
+        .withNewHistory(false, formatVersion);
   }
 
   /**
@@ -126,7 +126,7 @@ final class DataLossOverride {
     long generation = state.lineage().position().generation();
     return state.mayHaveLostChanges(shardId.index())
             && routing.getHistoryStartTerm() < PrimaryTerms.computeFirstTerm(0, generation)
-        ? skipLostTerms(routing, generation)
+        ? skipLostTerms(routing, generation, state.formatVersion())
         : routing;
   }
 
@@ -149,7 +149,7 @@ final class DataLossOverride {
         .withRetainedFiles(node.getId(), null)
         .withCopies(List.of(copy))
         .withPrimary(term, allocationId)
-        .withNewHistory(true);
+        .withNewHistory(true, state.formatVersion());
   }
 
   private static ShardRouting permitDiscard(

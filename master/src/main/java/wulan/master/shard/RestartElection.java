@@ -1,5 +1,6 @@
 package wulan.master.shard;
 
+import wulan.runtime.Nanos;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -26,6 +27,9 @@ final class RestartElection {
   private static final Comparator<Report> LOG_ORDER =
       Comparator.comparingLong(Report::lastTerm).thenComparingLong(Report::lastSeqNo);
 
+  /** How long a promotion that is allowed without proof waits for a copy that can give one. */
+  private static final long PROOF_TIMEOUT_NANOS = Nanos.ofSeconds(30);
+
   private record ProcessReport(Report report, long bootId) {}
 
   private record Candidate(ShardCopy copy, NodeInfo node, Report report) {
@@ -36,6 +40,7 @@ final class RestartElection {
 
   private final long primaryTerm;
   private final Map<Long, ProcessReport> reportsByAllocationId = new TreeMap<>();
+  private long proofDeadlineNanos = Long.MAX_VALUE;
 
   RestartElection(long primaryTerm) {
     this.primaryTerm = primaryTerm;
@@ -53,9 +58,11 @@ final class RestartElection {
    * Promotes the intact copy with the highest {@code (last term, seqNo)}, or returns {@code
    * routing} itself. Two intact copies, or one that is known to be complete, prove that it has
    * every acknowledged write. A single one starts a new history, and needs to be the only in-sync
-   * copy and to have been compared with its witnesses, or to have another that is ruled out.
+   * copy and to have been compared with its witnesses, or to have another that is ruled out. It
+   * first waits a while for any further copy, whose unacknowledged operations a new history would
+   * leave to an operator.
    */
-  ShardRouting electPrimary(ClusterState state, ShardRouting routing, InSyncCandidates candidates) {
+  ShardRouting electPrimary(ClusterState state, ShardRouting routing, InSyncCandidates candidates, long nowNanos) {
     List<Candidate> reported = listReportedCopies(state, routing, candidates);
     List<Candidate> intact =
         reported.stream().filter(candidate -> candidate.report.status() == Status.INTACT).toList();
@@ -73,6 +80,12 @@ final class RestartElection {
         && reported.stream().noneMatch(other -> isRuledOut(other.report, best))) {
       return routing;
     }
+    if (!proven && reported.size() < candidates.present().size() + candidates.absent().size()) {
+      proofDeadlineNanos = Math.min(proofDeadlineNanos, nowNanos + PROOF_TIMEOUT_NANOS);
+      if (nowNanos < proofDeadlineNanos) {
+        return routing;
+      }
+    }
     ShardRouting updated = routing;
     for (Candidate candidate : intact) {
       if (LOG_ORDER.compare(candidate.report, best) == 0) {
@@ -82,7 +95,7 @@ final class RestartElection {
       }
     }
     updated = RoutingChanges.promoteCopy(updated, best.allocationId());
-    return proven ? updated : updated.withNewHistory(false);
+    return proven ? updated : updated.withNewHistory(false, state.formatVersion());
   }
 
   /** Lists the former primary first, so that it keeps its role among equal logs. */

@@ -1,5 +1,6 @@
 package wulan.master.shard;
 
+import wulan.runtime.codec.FormatVersions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -85,10 +86,10 @@ class RollbackTest {
   @Test
   void secondRollbackToOneVersionPassesTheTermsOfTheFirst() {
     ShardRouting created = getRouting(master.createIndex("cars", 1, 1));
-    ShardRouting backup = DataLossOverride.skipLostTerms(created, GENERATION - 24 * HOUR_MILLIS);
+    ShardRouting backup = DataLossOverride.skipLostTerms(created, GENERATION - 24 * HOUR_MILLIS, FormatVersions.getLatest());
 
-    long firstTerm = DataLossOverride.skipLostTerms(backup, GENERATION).primaryTerm();
-    assertThat(DataLossOverride.skipLostTerms(backup, GENERATION + HOUR_MILLIS).primaryTerm())
+    long firstTerm = DataLossOverride.skipLostTerms(backup, GENERATION, FormatVersions.getLatest()).primaryTerm();
+    assertThat(DataLossOverride.skipLostTerms(backup, GENERATION + HOUR_MILLIS, FormatVersions.getLatest()).primaryTerm())
         .isGreaterThan(firstTerm + FAILOVER_COUNT);
   }
 
@@ -113,7 +114,7 @@ class RollbackTest {
     }
     for (long firstTerm : List.of(storedTerm + 1_000_000, storedTerm + 2_000_000)) {
       long generation = RollbackConsent.createConsent(backup, GENERATION, firstTerm).generation();
-      assertThat(DataLossOverride.skipLostTerms(getRouting(index), generation).primaryTerm())
+      assertThat(DataLossOverride.skipLostTerms(getRouting(index), generation, FormatVersions.getLatest()).primaryTerm())
           .isEqualTo(firstTerm);
     }
   }

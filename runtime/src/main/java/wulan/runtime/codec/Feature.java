@@ -20,6 +20,9 @@ public enum Feature {
   /** A segment file has the parity of its tombstones. */
   TOMBSTONE_PARITY(5),
 
+  /** A shard's routing lists up to 1,024 histories instead of 8. */
+  LONG_HISTORY_LISTS(5),
+
   /** A primary can ask other nodes for an intact version of a damaged document. */
   DOCUMENT_REPAIRS(5),
 

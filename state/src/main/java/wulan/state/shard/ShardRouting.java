@@ -1,5 +1,6 @@
 package wulan.state.shard;
 
+import wulan.runtime.codec.Feature;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -19,7 +20,7 @@ import wulan.state.node.RetainedFiles;
  * @param primaryAllocationId the copy that holds {@code primaryTerm}, or 0
  * @param historyId the term that the last {@code accept_data_loss} started, or 0
  * @param historyStartTerms the latest terms, in ascending order, whose primary was promoted without
- *     proof that it had every acknowledged write. Each starts a new history
+ *     proof that it had every acknowledged write. Each starts a new history. A list of 8 or more can lack the earliest ones, unless it starts with 0
  * @param retainedFiles at most one entry for each node
  * @param emptyTermStart the latest start of a term that no log may show, or null
  * @param fences the removals from the in-sync set that may be unacknowledged, at most one for each
@@ -37,7 +38,10 @@ public record ShardRouting(
     @Since(4) List<RemovalFence> fences) {
   public static final ShardRouting UNASSIGNED = new ShardRouting(0, 0, 0, List.of());
 
-  private static final int MAX_HISTORY_COUNT = 8;
+  private static final int MAX_HISTORY_COUNT = 1024;
+
+  /** The limit before {@link Feature#LONG_HISTORY_LISTS}. */
+  private static final int SHORT_HISTORY_COUNT = 8;
 
   /**
    * An immutable list of two copies takes 16 bytes, and all empty ones are one object, which
@@ -116,7 +120,7 @@ public record ShardRouting(
   public boolean isInOneHistory(long earlierTerm, long laterTerm) {
     // Histories before the oldest listed one can have been dropped from a full list.
     boolean unknown =
-        historyStartTerms.size() == MAX_HISTORY_COUNT && earlierTerm < historyStartTerms.getFirst();
+        historyStartTerms.size() >= SHORT_HISTORY_COUNT && earlierTerm < historyStartTerms.getFirst();
     return !unknown
         && Stream.concat(Stream.of(historyId), historyStartTerms.stream())
             .noneMatch(startTerm -> earlierTerm < startTerm && startTerm <= laterTerm);
@@ -185,10 +189,13 @@ public record ShardRouting(
   }
 
   /** Returns this routing with a history that starts in the current term. */
-  public ShardRouting withNewHistory(boolean dataLossAccepted) {
+  public ShardRouting withNewHistory(boolean dataLossAccepted, int formatVersion) {
     List<Long> startTerms = new ArrayList<>(historyStartTerms);
     startTerms.add(primaryTerm);
-    if (startTerms.size() > MAX_HISTORY_COUNT) {
+    boolean isLong = Feature.LONG_HISTORY_LISTS.isEnabled(formatVersion);
+    if (isLong && startTerms.size() == SHORT_HISTORY_COUNT) {
+      startTerms.addFirst(0L);
+    } else if (startTerms.size() > (isLong ? MAX_HISTORY_COUNT : SHORT_HISTORY_COUNT)) {
       startTerms.removeFirst();
     }
     return new ShardRouting(
