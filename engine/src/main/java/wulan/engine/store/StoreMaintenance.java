@@ -1,6 +1,5 @@
 package wulan.engine.store;
 
-import wulan.engine.store.file.BlockCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.io.Closeable;
@@ -18,6 +17,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntSupplier;
 import org.apache.lucene.util.IORunnable;
 import wulan.engine.index.format.FilterStatistics;
+import wulan.engine.store.file.BlockCache;
 import wulan.engine.store.file.OverflowBudget;
 import wulan.engine.store.file.SectionReaderPool;
 import wulan.engine.store.file.StoreDirectory;

@@ -208,9 +208,7 @@ final class StoreState {
     elapsedMillis = operations.getLast().elapsedMillis();
     uncommittedValueBytes = appender.getUncommittedBytes();
     tail.setGrowthListener(usage.getGrowthListener());
-    usage.updateTail(
-        tail.getMemoryBytes() + appender.getBufferedBytes(),
-        tail.getDocCount());
+    usage.updateTail(tail.getMemoryBytes() + appender.getBufferedBytes(), tail.getDocCount());
   }
 
   /** Returns the name of a value file that the caller is to sync now, or null. */

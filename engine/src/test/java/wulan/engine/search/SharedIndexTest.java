@@ -571,7 +571,9 @@ class SharedIndexTest {
   @Test
   void takesNoDiskPastTheHighWatermark() throws IOException {
     openGroup(Long.MAX_VALUE);
-    provider.getSharedIndexes().setDiskReserves(() -> 50L << 30, () -> 100L << 30, () -> 150L << 30);
+    provider
+        .getSharedIndexes()
+        .setDiskReserves(() -> 50L << 30, () -> 100L << 30, () -> 150L << 30);
     usableBytes = 101L << 30;
     searchUntilServed(SHARD_COUNT);
     long importedDocCount = provider.getSharedIndexes().computeStats().importedDocCount();

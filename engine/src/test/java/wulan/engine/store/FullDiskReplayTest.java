@@ -68,7 +68,8 @@ class FullDiskReplayTest {
 
   @Test
   @ExpectedToFail(
-      value = "A replay on a full disk fails if its files exceed both the heap's and the cache's share.",
+      value =
+          "A replay on a full disk fails if its files exceed both the heap's and the cache's share.",
       withExceptions = AssertionError.class)
   void replaysMoreThanTheMemoryHasRoomFor(@TempDir Path root) throws IOException {
     try (LuceneStoreProvider provider = createSmallHeapProvider(root, 1 << 20)) {

@@ -1,6 +1,5 @@
 package wulan.master.shard;
 
-import wulan.runtime.Nanos;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import wulan.runtime.Nanos;
 import wulan.state.ClusterState;
 import wulan.state.node.EarlierBoot;
 import wulan.state.node.NodeInfo;
@@ -62,7 +62,8 @@ final class RestartElection {
    * first waits a while for any further copy, whose unacknowledged operations a new history would
    * leave to an operator.
    */
-  ShardRouting electPrimary(ClusterState state, ShardRouting routing, InSyncCandidates candidates, long nowNanos) {
+  ShardRouting electPrimary(
+      ClusterState state, ShardRouting routing, InSyncCandidates candidates, long nowNanos) {
     List<Candidate> reported = listReportedCopies(state, routing, candidates);
     List<Candidate> intact =
         reported.stream().filter(candidate -> candidate.report.status() == Status.INTACT).toList();

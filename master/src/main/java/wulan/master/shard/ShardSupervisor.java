@@ -268,7 +268,9 @@ public final class ShardSupervisor implements MasterComponent {
       ShardRouting routing = requireNonNull(state.getShard(shardId));
       if (routing.primaryTerm() > 0) {
         builder.applyChange(
-            new StateChange.PutShard(shardId, DataLossOverride.skipLostTerms(routing, generation, state.formatVersion())));
+            new StateChange.PutShard(
+                shardId,
+                DataLossOverride.skipLostTerms(routing, generation, state.formatVersion())));
       }
     }
   }
@@ -334,7 +336,8 @@ public final class ShardSupervisor implements MasterComponent {
           election.electPrimary(
               state,
               routing,
-              InSyncCandidates.classifyCopies(state, routing, node -> hasEmptyDisk(state, node)), context.getScheduler().getNanos());
+              InSyncCandidates.classifyCopies(state, routing, node -> hasEmptyDisk(state, node)),
+              context.getScheduler().getNanos());
     }
     if (updated != routing) {
       elections.remove(shardId);

@@ -1,6 +1,5 @@
 package wulan.master.shard;
 
-import wulan.runtime.codec.FormatVersions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +11,7 @@ import wulan.master.service.RollbackConsent;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
+import wulan.runtime.codec.FormatVersions;
 import wulan.state.ClusterState;
 import wulan.state.StateChange;
 import wulan.state.mapping.Mapping;
@@ -86,10 +86,17 @@ class RollbackTest {
   @Test
   void secondRollbackToOneVersionPassesTheTermsOfTheFirst() {
     ShardRouting created = getRouting(master.createIndex("cars", 1, 1));
-    ShardRouting backup = DataLossOverride.skipLostTerms(created, GENERATION - 24 * HOUR_MILLIS, FormatVersions.getLatest());
+    ShardRouting backup =
+        DataLossOverride.skipLostTerms(
+            created, GENERATION - 24 * HOUR_MILLIS, FormatVersions.getLatest());
 
-    long firstTerm = DataLossOverride.skipLostTerms(backup, GENERATION, FormatVersions.getLatest()).primaryTerm();
-    assertThat(DataLossOverride.skipLostTerms(backup, GENERATION + HOUR_MILLIS, FormatVersions.getLatest()).primaryTerm())
+    long firstTerm =
+        DataLossOverride.skipLostTerms(backup, GENERATION, FormatVersions.getLatest())
+            .primaryTerm();
+    assertThat(
+            DataLossOverride.skipLostTerms(
+                    backup, GENERATION + HOUR_MILLIS, FormatVersions.getLatest())
+                .primaryTerm())
         .isGreaterThan(firstTerm + FAILOVER_COUNT);
   }
 
@@ -114,7 +121,10 @@ class RollbackTest {
     }
     for (long firstTerm : List.of(storedTerm + 1_000_000, storedTerm + 2_000_000)) {
       long generation = RollbackConsent.createConsent(backup, GENERATION, firstTerm).generation();
-      assertThat(DataLossOverride.skipLostTerms(getRouting(index), generation, FormatVersions.getLatest()).primaryTerm())
+      assertThat(
+              DataLossOverride.skipLostTerms(
+                      getRouting(index), generation, FormatVersions.getLatest())
+                  .primaryTerm())
           .isEqualTo(firstTerm);
     }
   }

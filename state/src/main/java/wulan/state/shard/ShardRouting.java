@@ -1,12 +1,12 @@
 package wulan.state.shard;
 
-import wulan.runtime.codec.Feature;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
+import wulan.runtime.codec.Feature;
 import wulan.runtime.codec.Since;
 import wulan.state.ClusterState;
 import wulan.state.lease.RemovalFence;
@@ -20,7 +20,8 @@ import wulan.state.node.RetainedFiles;
  * @param primaryAllocationId the copy that holds {@code primaryTerm}, or 0
  * @param historyId the term that the last {@code accept_data_loss} started, or 0
  * @param historyStartTerms the latest terms, in ascending order, whose primary was promoted without
- *     proof that it had every acknowledged write. Each starts a new history. A list of 8 or more can lack the earliest ones, unless it starts with 0
+ *     proof that it had every acknowledged write. Each starts a new history. A list of 8 or more
+ *     can lack the earliest ones, unless it starts with 0
  * @param retainedFiles at most one entry for each node
  * @param emptyTermStart the latest start of a term that no log may show, or null
  * @param fences the removals from the in-sync set that may be unacknowledged, at most one for each
@@ -120,7 +121,8 @@ public record ShardRouting(
   public boolean isInOneHistory(long earlierTerm, long laterTerm) {
     // Histories before the oldest listed one can have been dropped from a full list.
     boolean unknown =
-        historyStartTerms.size() >= SHORT_HISTORY_COUNT && earlierTerm < historyStartTerms.getFirst();
+        historyStartTerms.size() >= SHORT_HISTORY_COUNT
+            && earlierTerm < historyStartTerms.getFirst();
     return !unknown
         && Stream.concat(Stream.of(historyId), historyStartTerms.stream())
             .noneMatch(startTerm -> earlierTerm < startTerm && startTerm <= laterTerm);

@@ -1,11 +1,11 @@
 package wulan.engine.store.file;
 
-import java.nio.ByteBuffer;
 import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -60,9 +60,11 @@ public final class AppendableFile implements ByteSource, Closeable {
   }
 
   /** Passes the unwritten chunks to {@code budget}, until they are written or the output closes. */
+  @SuppressWarnings("ByteBufferBackingArray") // Each of those chunks wraps a whole array.
   public void moveToOverflow(OverflowBudget budget) throws StoreRefusedException {
     overflow = budget;
-    for (Map.Entry<Long, ByteBuffer> chunk : unwrittenChunks.tailMap(overflowEndOffset).entrySet()) {
+    for (Map.Entry<Long, ByteBuffer> chunk :
+        unwrittenChunks.tailMap(overflowEndOffset).entrySet()) {
       unwrittenChunks.put(chunk.getKey(), budget.storeChunk(chunk.getValue().array()));
       overflowEndOffset = chunk.getKey() + chunk.getValue().capacity();
     }

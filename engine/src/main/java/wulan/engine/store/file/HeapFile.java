@@ -12,8 +12,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The content of a file for which the disk has no space, in an {@link OverflowBudget}. One thread writes it, and any thread reads
- * it after that.
+ * The content of a file for which the disk has no space, in an {@link OverflowBudget}. One thread
+ * writes it, and any thread reads it after that.
  */
 final class HeapFile extends OutputStream {
   private final OverflowBudget budget;

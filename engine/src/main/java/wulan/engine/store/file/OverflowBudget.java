@@ -1,10 +1,9 @@
 package wulan.engine.store.file;
 
-import java.nio.ByteBuffer;
-import java.lang.foreign.MemorySegment;
-import java.io.OutputStream;
 import java.io.IOException;
-import java.util.concurrent.atomic.AtomicLong;
+import java.io.OutputStream;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import wulan.engineapi.store.StoreRefusedException;
 import wulan.runtime.memory.MemoryBudget;
 
@@ -58,6 +57,7 @@ public final class OverflowBudget {
   }
 
   /** Writes {@code chunk} from {@code startIndex} on. */
+  @SuppressWarnings("ByteBufferBackingArray") // A chunk on the heap wraps a whole array.
   static void writeChunk(OutputStream output, ByteBuffer chunk, int startIndex) throws IOException {
     byte[] bytes = chunk.isDirect() ? new byte[chunk.capacity()] : chunk.array();
     if (chunk.isDirect()) {

@@ -169,9 +169,14 @@ public final class SharedIndexes implements Closeable {
   }
 
   /**
-   * Sets the suppliers of the free bytes at which the disk reaches each watermark. No index uses the flood stage or takes the disk past the high watermark, and a speculative one also stays below the low one. Any thread calls them.
+   * Sets the suppliers of the free bytes at which the disk reaches each watermark. No index uses
+   * the flood stage or takes the disk past the high watermark, and a speculative one also stays
+   * below the low one. Any thread calls them.
    */
-  public void setDiskReserves(LongSupplier floodStageBytes, LongSupplier highWatermarkBytes, LongSupplier lowWatermarkBytes) {
+  public void setDiskReserves(
+      LongSupplier floodStageBytes,
+      LongSupplier highWatermarkBytes,
+      LongSupplier lowWatermarkBytes) {
     highWatermarkReserve = highWatermarkBytes;
     floodStageReserve = floodStageBytes;
     lowWatermarkReserve = lowWatermarkBytes;
@@ -270,8 +275,11 @@ public final class SharedIndexes implements Closeable {
   void prepareDirectory(long byteCount, boolean isSpeculative) throws IOException {
     Files.createDirectories(files.getDirectory().getPath());
     files.checkFreeSpace(
-        byteCount + Math.max(computeReservedBytes(isSpeculative)
-            + FREE_SPACE_FACTOR_TO_WRITE * (computeFileBytes() + byteCount), computeHighWatermarkBytes(MIN_FREE_BYTES)),
+        byteCount
+            + Math.max(
+                computeReservedBytes(isSpeculative)
+                    + FREE_SPACE_FACTOR_TO_WRITE * (computeFileBytes() + byteCount),
+                computeHighWatermarkBytes(MIN_FREE_BYTES)),
         isSpeculative ? "a speculative shared index" : "a shared index");
   }
 
@@ -309,7 +317,9 @@ public final class SharedIndexes implements Closeable {
     }
     long usableBytes = files.getDirectory().getUsableBytes();
     long requiredBytes =
-        Math.max(computeReservedBytes(isSpeculative) + FREE_SPACE_FACTOR_TO_KEEP * computeFileBytes(), computeHighWatermarkBytes(MIN_FREE_BYTES / 2));
+        Math.max(
+            computeReservedBytes(isSpeculative) + FREE_SPACE_FACTOR_TO_KEEP * computeFileBytes(),
+            computeHighWatermarkBytes(MIN_FREE_BYTES / 2));
     if (usableBytes >= requiredBytes) {
       return false;
     }

@@ -1,6 +1,5 @@
 package wulan.engine.store.value;
 
-import wulan.engine.store.file.OverflowBudget;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -13,6 +12,7 @@ import org.apache.lucene.util.IORunnable;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.store.file.AppendableFile;
 import wulan.engine.store.file.Compression;
+import wulan.engine.store.file.OverflowBudget;
 import wulan.engine.store.file.StoreFiles;
 import wulan.engine.store.file.SyncSchedule;
 import wulan.engineapi.store.StoreRefusedException;
