@@ -47,4 +47,4 @@ Only what the task has allocated since its last check counts, and a later report
 To test this, a build was patched so that one search exhausts the heap inside the JDK, on a shard with three copies. With a first report after 1 MB, a coordinator without a copy lost one node in 3 of 3 runs. One that
 ran the search itself lost all three in 4 runs, and a trace of a later run had its first report only after 50 ms. With 128 KB it lost one node in 4 of 4 runs.
 
-Three cases remain. One huge allocation gives no time for a report. A search that waits in a queue for 50 ms can be hedged before it starts. And a search of many shards reaches many nodes at once.
+One huge allocation gives no time for a report, so it [now fails only its task](failed-allocations.md). Two cases remain. A search that waits in a queue for 50 ms can be hedged before it starts. And a search of many shards reaches many nodes at once.

@@ -10,4 +10,7 @@
 
 **Cost.** While any task has allocated 1/256 of the heap, each check reads the thread's allocation counter (not measured). A harmless library call that allocates an eighth of the heap while other work fills it is still blamed if the node is killed during that call.
 
-**Tests.** `FatalSearchTest.retriesASearchThatTheGuardCanStopWhileOtherWorkFillsTheHeap` and `retriesASearchAfterACollectionHasFreedTheHeap`.
+**Narrowed later.** No task is blamed while all tasks together have allocated less than half of the old generation's growth. The sum is needed because one search can run as several tasks. Above that share,
+the JVM does not say whose objects have survived, so that case keeps an expected failure. The rule costs one sum in each check of the monitor. A fatal search that writes outgrow two to one is now retried.
+
+**Tests.** `FatalSearchTest.retriesASearchThatTheGuardCanStopWhileOtherWorkFillsTheHeap`, `retriesASearchThatAllocatesGarbageWithoutACheckWhileOtherWorkFillsTheHeap` and `retriesASearchAfterACollectionHasFreedTheHeap`.

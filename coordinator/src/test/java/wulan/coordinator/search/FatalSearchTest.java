@@ -111,11 +111,16 @@ class FatalSearchTest {
   }
 
   @Test
+  void retriesASearchThatAllocatesGarbageWithoutACheckWhileOtherWorkFillsTheHeap() {
+    assertThat(searchUntilExit(1, 200 * MEBIBYTE, 800 * MEBIBYTE).failures()).isEmpty();
+  }
+
+  @Test
   @ExpectedToFail(
       value = "Between two checks, a task's garbage looks like the growth that other work causes.",
       withExceptions = WulanException.class)
-  void retriesASearchThatAllocatesGarbageWithoutACheckWhileOtherWorkFillsTheHeap() {
-    assertThat(searchUntilExit(1, 200 * MEBIBYTE, 800 * MEBIBYTE).failures()).isEmpty();
+  void retriesASearchWhoseUncheckedGarbageExceedsHalfOfTheGrowthOfOtherWork() {
+    assertThat(searchUntilExit(1, 500 * MEBIBYTE, 800 * MEBIBYTE).failures()).isEmpty();
   }
 
   @Test

@@ -88,6 +88,9 @@ public final class HeapGuard {
     final Consumer<HeapUsage> listener;
     volatile boolean rejected;
 
+    /** Whether an allocation has thrown an error, which a library can swallow. Own thread only. */
+    boolean hasFailedAllocation;
+
     /** What the task had allocated at its last observed call of {@link #checkTask}. */
     volatile long checkedBytes;
 
@@ -140,11 +143,14 @@ public final class HeapGuard {
 
   /** Returns the 429 for work that a full heap stops. */
   public static WulanException createRejection() {
-    return new WulanException(
-        429,
-        "circuit_breaking_exception",
-        "the heap of this node is over %d%% full after a garbage collection; retry later, or send a smaller request"
+    return createRejection(
+        "the heap of this node is over %d%% full after a garbage collection"
             .formatted(Math.round(100 * FULL_SHARE)));
+  }
+
+  private static WulanException createRejection(String problem) {
+    return new WulanException(
+        429, "circuit_breaking_exception", problem + "; retry later, or send a smaller request");
   }
 
   /**
@@ -167,13 +173,37 @@ public final class HeapGuard {
       slot.guard = this;
       slots.add(slot);
     }
-    slot.task = new Task(attached.getAllocatedBytes(slot.thread), listener);
+    Task task = new Task(attached.getAllocatedBytes(slot.thread), listener);
+    slot.task = task;
     try {
       attached.recordTaskStart();
-      return work.call();
+      T result = work.call();
+      if (!task.hasFailedAllocation) {
+        return result;
+      }
+    } catch (Throwable failure) {
+      if (!task.hasFailedAllocation) {
+        throw failure;
+      }
+      LOG.warn("a task fails because one of its allocations does not fit in the heap", failure);
     } finally {
       slot.task = null;
     }
+    throw createRejection("one allocation of the request does not fit in the heap of this node");
+  }
+
+  /**
+   * Is called on a thread that is about to get an {@link OutOfMemoryError}. Returns true if that
+   * only fails the thread's task, with a 429: the heap still has so much room that no other thread
+   * lacks memory, and that the allocation is larger than any that tasks share. Allocates nothing
+   * unless there is that room.
+   */
+  public static boolean tryRejectAllocation(long freeBytes, long capacityBytes) {
+    Task task = freeBytes > capacityBytes / DANGER_DIVISOR ? SLOT.get().task : null;
+    if (task != null) {
+      task.hasFailedAllocation = true;
+    }
+    return task != null;
   }
 
   /**
@@ -200,7 +230,8 @@ public final class HeapGuard {
     long capacityBytes = attached.getCapacityBytes();
     long tenuredBytes = attached.getTenuredBytes();
     List<Sample> samples = sampleTasks();
-    samples.forEach(sample -> reportUsage(sample, tenuredBytes, capacityBytes));
+    long totalTaskBytes = samples.stream().mapToLong(Sample::allocatedBytes).sum();
+    samples.forEach(sample -> reportUsage(sample, totalTaskBytes, tenuredBytes, capacityBytes));
     previousTenuredBytes = tenuredBytes;
     boolean isCollectionDue =
         full
@@ -263,18 +294,19 @@ public final class HeapGuard {
 
   /**
    * A task that keeps calling {@link #checkTask} is stopped before it exhausts the heap, so only
-   * what it has allocated since its last call can endanger the node.
+   * what it has allocated since its last call can endanger the node. No task does if all of them have
+   * allocated less than half of the heap's growth, because then other work is filling it.
    */
-  private void reportUsage(Sample sample, long tenuredBytes, long capacityBytes) {
+  private void reportUsage(Sample sample, long totalTaskBytes, long tenuredBytes, long capacityBytes) {
     Task task = sample.task;
     if (task.startTenuredBytes < 0) {
       task.startTenuredBytes = previousTenuredBytes;
     }
     task.startTenuredBytes = Math.min(task.startTenuredBytes, tenuredBytes);
-    long growthBytes =
-        Math.min(sample.allocatedBytes - task.checkedBytes, tenuredBytes - task.startTenuredBytes);
+    long heapGrowthBytes = tenuredBytes - task.startTenuredBytes;
+    long growthBytes = Math.min(sample.allocatedBytes - task.checkedBytes, heapGrowthBytes);
     boolean endangersNode =
-        growthBytes > capacityBytes / DANGER_DIVISOR && tenuredBytes > capacityBytes / 2;
+        growthBytes > capacityBytes / DANGER_DIVISOR && tenuredBytes > capacityBytes / 2 && totalTaskBytes >= heapGrowthBytes / 2;
     if (sample.allocatedBytes - task.reportedBytes >= REPORTED_BYTES
         || endangersNode != task.reportedDanger) {
       task.reportedBytes = sample.allocatedBytes;

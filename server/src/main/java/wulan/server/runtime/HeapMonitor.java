@@ -49,6 +49,7 @@ public final class HeapMonitor implements HeapGuard.Heap {
 
   /** Guards the heap for the rest of the process, which must run no other node. */
   public static void startMonitor(HeapGuard guard) {
+    OutOfMemoryHook.installHook();
     HeapMonitor monitor = new HeapMonitor(guard);
     guard.attachHeap(monitor);
     monitor.thread.start();
