@@ -23,3 +23,21 @@ A blocked task releases nothing. So once the evicted memory that tasks keep woul
 One read can still load a whole column of a segment, which is at most 8 MB for a single-valued field after an automatic merge.
 
 To find other readers, the equivalence tests of searches, shared indexes and vectors ran on a build that evicted and released at one read in 200. None failed.
+
+## Measured
+
+One node with a heap of 512 MB and a cache of 32 MB had one shard of 1.5 million documents, whose single segment after a force merge has 1.5 GB. The idle process had about 655 MiB.
+The figures are the kernel's peak of the resident memory (`VmHWM`), from one run each, on a machine with a load of 100 to 200. No limit of the kernel was in force.
+
+| work | before | now |
+|---|---|---|
+| bulk load with its merges | | 788 MiB |
+| force merge of 15 or more segments | 1,252 MiB, 87 s | 767 MiB, 187 s |
+| `extended_stats` of 30 columns | 400 | 721 MiB, 5.8 s |
+| eight of those at once | | 755 MiB, 8.2 s |
+| update by query whose script reads 30 columns | 400 | 763 MiB, 61 s |
+| 1,000 hits with 31 `docvalue_fields` | 881 MiB, 13 s | 735 MiB, 6 s |
+
+The answers equal those of the earlier build with a cache of 3 GB, which took up to 2,125 MiB. A merge that exceeds the cache reads blocks again, which can explain its longer time; the load does not allow a closer figure.
+
+For the cost of ordinary searches, both builds served 300 operations/s of the profile `market` with ten searches for each write, at the same time on the same four exclusive cores. In four windows of 35 s, the earlier build took 13.3, 11.5, 11.3 and 10.7 s of CPU time, and this one 13.1, 10.9, 11.1 and 10.7 s.

@@ -16,3 +16,7 @@ In JDK-8376104, `PhiNode::Ideal` returns a memory phi that it has just removed, 
 
 **Final change.** `config/node.options` and the test JVMs exclude both methods from compilation, which also keeps them from being inlined. Their callees are still compiled.
 The defect can affect any other method; a node that crashes recovers like a killed one.
+
+**Other builds.** No build that could be installed has a fix. Debian 12 has only JDK 17, conda-forge has 25.0.1 and 25.0.2, and no JDK was found among the listed Maven artifacts. The fix of JDK-8376104 is from 2026-02 at the earliest, which is after 25.0.2.
+Corretto 25 [took it in March 2026](https://github.com/corretto/corretto-25/pull/51), "ahead of upstream 25.0.3". That leaves open whether Temurin 25.0.3 has it, in which case this crash is another defect.
+Without a reproduction, a later build could not be verified either, so the exclusions stay.
