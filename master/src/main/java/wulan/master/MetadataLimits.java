@@ -46,7 +46,7 @@ public final class MetadataLimits {
   /** Returns {@code request} in {@link StateEncoding}, or throws a 400 if it is too large. */
   public static byte[] encodeBoundedRequest(
       MasterRequest request, ClusterState state, int formatVersion) {
-    long limit = ClusterSettings.MAX_METADATA_SIZE.getValue(state);
+    long limit = getLimit(state);
     long maxBytes = isBounded(request) ? limit / 4 : Long.MAX_VALUE;
     byte[] data =
         StateEncoding.tryEncodeValue(MessageTypes.CODEC, request, formatVersion, maxBytes);
@@ -71,7 +71,7 @@ public final class MetadataLimits {
    */
   public int checkChanges(
       MasterRequest request, List<StateChange> changes, ClusterState before, ClusterState after) {
-    long limit = ClusterSettings.MAX_METADATA_SIZE.getValue(after);
+    long limit = getLimit(after);
     if (full && request instanceof PutMappingRequest put && put.dynamic() && !changes.isEmpty()) {
       throw createRefusal(
           "the cluster's metadata has no room for new fields within", limit, REMEDY);
@@ -127,6 +127,16 @@ public final class MetadataLimits {
       full = false;
     }
     return data.length;
+  }
+
+  /**
+   * A change needs several copies of its value, so the default also depends on this node's heap.
+   */
+  private static long getLimit(ClusterState state) {
+    long limit = ClusterSettings.MAX_METADATA_SIZE.getValue(state);
+    return ClusterSettings.MAX_METADATA_SIZE.isSet(state)
+        ? limit
+        : Math.min(limit, Runtime.getRuntime().maxMemory() / 16);
   }
 
   /**

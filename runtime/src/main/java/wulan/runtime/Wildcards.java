@@ -12,23 +12,28 @@ public final class Wildcards {
   }
 
   public static boolean matchesPattern(String pattern, String name) {
-    if (!isPattern(pattern)) {
+    int firstStar = pattern.indexOf('*');
+    if (firstStar < 0) {
       return pattern.equals(name);
     }
-    String[] literals = pattern.split("\\*", -1);
-    if (!name.startsWith(literals[0])) {
+    int lastStar = pattern.lastIndexOf('*');
+    int suffixLength = pattern.length() - lastStar - 1;
+    int suffixOffset = name.length() - suffixLength;
+    if (suffixOffset < firstStar
+        || !name.regionMatches(0, pattern, 0, firstStar)
+        || !name.regionMatches(suffixOffset, pattern, lastStar + 1, suffixLength)) {
       return false;
     }
-    int offset = literals[0].length();
-    for (int i = 1; i < literals.length - 1; i++) {
-      int matchIndex = name.indexOf(literals[i], offset);
+    for (int star = firstStar, offset = firstStar; star < lastStar; ) {
+      int nextStar = pattern.indexOf('*', star + 1);
+      int matchIndex = name.indexOf(pattern.substring(star + 1, nextStar), offset, suffixOffset);
       if (matchIndex < 0) {
         return false;
       }
-      offset = matchIndex + literals[i].length();
+      offset = matchIndex + nextStar - star - 1;
+      star = nextStar;
     }
-    String suffix = literals[literals.length - 1];
-    return name.length() - offset >= suffix.length() && name.endsWith(suffix);
+    return true;
   }
 
   /** Matches {@code name} against wildcards, {@code _all} and exclusions. No patterns match all. */

@@ -168,6 +168,10 @@ public final class Node implements Closeable {
     return runtime;
   }
 
+  NodeAssembly getAssembly() {
+    return assembly;
+  }
+
   /** Stops at once, as a kill would, and releases the threads, ports and files. */
   @Override
   public void close() throws IOException {

@@ -134,6 +134,10 @@ public final class TestCluster implements AutoCloseable {
     return options.get(index);
   }
 
+  Node getNode(int index) {
+    return runningNodes.get(index);
+  }
+
   public Path getDataDirectory(int index) {
     return directory.resolve("node-" + index);
   }
@@ -144,8 +148,14 @@ public final class TestCluster implements AutoCloseable {
 
   /** Sends a request to one node. {@code body} is JSON or NDJSON, or null. */
   public Response sendRequest(int index, String method, String path, String body) {
+    return sendRequest(
+        CLIENT, HttpRequest.newBuilder(URI.create(getUri(index) + path)), method, body);
+  }
+
+  static Response sendRequest(
+      HttpClient client, HttpRequest.Builder builder, String method, String body) {
     HttpRequest request =
-        HttpRequest.newBuilder(URI.create(getUri(index) + path))
+        builder
             .timeout(Duration.ofMinutes(2))
             .header("Content-Type", "application/json")
             .method(
@@ -155,7 +165,7 @@ public final class TestCluster implements AutoCloseable {
                     : HttpRequest.BodyPublishers.ofString(body))
             .build();
     HttpResponse<String> response =
-        CLIENT.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
+        client.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
     return new Response(response.statusCode(), response.body());
   }
 

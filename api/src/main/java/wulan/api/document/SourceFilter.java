@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.OptionLimits;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
 
@@ -17,8 +18,26 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
   public static final SourceFilter ALL = new SourceFilter(true, List.of(), List.of());
   public static final SourceFilter NONE = new SourceFilter(false, List.of(), List.of());
 
+  /** Each pattern is compared with each key of each returned source. */
+  private static final int MAX_PATTERN_COUNT = 4096;
+
   /** Parses a body's {@code _source}: a boolean, a pattern, an array, or includes and excludes. */
   public static SourceFilter parseFilter(JsonNode json) {
+    SourceFilter filter = parseMappingFilter(json);
+    int patternCount = filter.includes.size() + filter.excludes.size();
+    if (patternCount > MAX_PATTERN_COUNT && !OptionLimits.isAccepted()) {
+      throw WulanException.createIllegalArgument(
+          "[_source] can have at most %d patterns, but had %d"
+              .formatted(MAX_PATTERN_COUNT, patternCount));
+    }
+    return filter;
+  }
+
+  /** Returns the filter that a mapping puts on every returned source; {@code json} null is none. */
+  public static SourceFilter parseMappingFilter(@Nullable JsonNode json) {
+    if (json == null) {
+      return ALL;
+    }
     if (json.isBoolean()) {
       return json.booleanValue() ? ALL : NONE;
     }
@@ -37,11 +56,6 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
       }
     }
     return new SourceFilter(true, includes, excludes);
-  }
-
-  /** Returns the filter that a mapping puts on every returned source; {@code json} null is none. */
-  public static SourceFilter parseMappingFilter(@Nullable JsonNode json) {
-    return json == null ? ALL : parseFilter(json);
   }
 
   /** Returns the selected parts of a stored source. The caller checks {@link #enabled} first. */

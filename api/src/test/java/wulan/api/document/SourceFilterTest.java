@@ -2,7 +2,9 @@ package wulan.api.document;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -10,6 +12,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 import wulan.runtime.Json;
 
 class SourceFilterTest {
+  @Test
+  void limitsThePatternsOfARequestButNotThoseOfAMapping() {
+    JsonNode patterns = Json.parseJson("[" + "\"a*\",".repeat(4096) + "\"b\"]");
+
+    assertThatThrownBy(() -> SourceFilter.parseFilter(patterns))
+        .hasMessageContaining("at most 4096");
+    assertThat(SourceFilter.parseMappingFilter(patterns).includes()).hasSize(4097);
+  }
+
   private static final String SOURCE =
       """
        { "price" : 1.50, "seller": {"id": "s\\"}", "phone": 7}, "tags": [{"a": 1}, {"b": 2}, 3], "x.\\u0079": [] }""";

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,8 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import wulan.master.MasterContext;
 import wulan.runtime.Failure;
 import wulan.runtime.IndexUuid;
@@ -106,6 +109,7 @@ final class AliasUpdate {
 
   /** A removal selects among the aliases that existed before the request. */
   private void removeAliases(List<IndexState> indices, AliasAction.Remove action) {
+    Predicate<String> isSelected = createSelector(action.aliasPatterns());
     for (String pattern : action.aliasPatterns()) {
       if (pattern.startsWith("-")) {
         checkExclusion(pattern.substring(1));
@@ -113,11 +117,7 @@ final class AliasUpdate {
       }
       boolean matched = false;
       for (IndexState index : indices) {
-        List<String> names =
-            index.metadata().aliases().keySet().stream()
-                .filter(name -> Wildcards.matchesExpression(List.of(pattern), name))
-                .filter(name -> Wildcards.matchesExpression(action.aliasPatterns(), name))
-                .toList();
+        List<String> names = findAliasNames(index, pattern).filter(isSelected).toList();
         if (names.isEmpty() && Boolean.TRUE.equals(action.mustExist())) {
           throw createAliasesNotFound(List.of(pattern));
         }
@@ -130,6 +130,23 @@ final class AliasUpdate {
         missingAliasPatterns.add(pattern);
       }
     }
+  }
+
+  private static Stream<String> findAliasNames(IndexState index, String pattern) {
+    Set<String> names = index.metadata().aliases().keySet();
+    return Wildcards.isPattern(pattern) || pattern.equals("_all")
+        ? names.stream().filter(name -> Wildcards.matchesExpression(List.of(pattern), name))
+        : Stream.of(pattern).filter(names::contains);
+  }
+
+  /** Returns a test of whether a name that one of {@code patterns} matches is not excluded. */
+  private static Predicate<String> createSelector(List<String> patterns) {
+    if (patterns.stream().noneMatch(pattern -> pattern.startsWith("-"))) {
+      return _ -> true;
+    }
+    Map<String, Boolean> resultsByName = new HashMap<>();
+    return name ->
+        resultsByName.computeIfAbsent(name, _ -> Wildcards.matchesExpression(patterns, name));
   }
 
   /** A wildcard keeps what the request has added, so a repeated swap does not drop the alias. */

@@ -59,9 +59,11 @@ final class BulkHandler implements RestHandler {
                   request.setFirstIndex(index);
                   checkCapacity(index, request.getBody());
                 });
+    request.reserveParametersForItems(items.size());
     List<DocumentWrite> writes = new ArrayList<>(items.size());
     Set<String> authorizedIndices = new HashSet<>();
     for (BulkItem item : items) {
+      request.reserveIndexName(item.spec().index);
       if (item.write() != null) {
         if (authorizedIndices.add(item.write().index())) {
           request.getAuthorizer().authorizeRequest(Access.WRITE, item.write().index());

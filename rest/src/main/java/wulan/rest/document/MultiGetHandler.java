@@ -53,10 +53,12 @@ record MultiGetHandler(DocumentReader reader, StoredFieldExtractor extractor)
                 + " documents, the limit "
                 + Limit.MULTI_GET_COUNT);
       }
+      request.reserveParametersForItems(entry.getValue().size());
       for (JsonNode element : entry.getValue()) {
         gets.add(
             parseGet(
                 ids ? Json.createObject().set("_id", element) : element, defaults, gets.size()));
+        request.reserveIndexName(gets.getLast().read().index());
       }
     }
     if (gets.isEmpty()) {

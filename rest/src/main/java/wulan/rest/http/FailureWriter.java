@@ -13,6 +13,9 @@ import wulan.runtime.Json;
 
 /** Writes failures in OpenSearch's JSON format. */
 public final class FailureWriter {
+  /** A failure can quote a string of the request several times. */
+  private static final int MAX_TEXT_LENGTH = 32_768;
+
   private FailureWriter() {}
 
   /** Writes {@code {"error": {"root_cause": [...], ...}, "status": N}}. */
@@ -58,7 +61,8 @@ public final class FailureWriter {
     }
   }
 
-  private static void writeFields(JsonGenerator generator, Failure failure) throws IOException {
+  private static void writeFields(JsonGenerator generator, Failure original) throws IOException {
+    Failure failure = original.truncateTexts(MAX_TEXT_LENGTH);
     generator.writeStringField("type", failure.type());
     generator.writeStringField("reason", failure.reason());
     Map<String, Integer> shardCounts = new LinkedHashMap<>();

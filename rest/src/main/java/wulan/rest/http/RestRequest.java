@@ -23,6 +23,11 @@ public final class RestRequest {
   private static final Pattern EMPTY_BODY =
       Pattern.compile("\\s*+(?:\\{\\s*+}|\\[\\s*+]|null|\"\")?\\s*+");
 
+  // The heap of a text that an item repeats. An ordinary URL or index name is not counted.
+  private static final int BYTES_PER_CHARACTER = 8;
+  private static final int BYTES_PER_LIST_ELEMENT = 64;
+  private static final int UNCOUNTED_PARAMETER_BYTES = 1024;
+
   private final String method;
   private final String path;
   private final Map<String, String> parameters;
@@ -127,6 +132,31 @@ public final class RestRequest {
    */
   public void reserveHeap(long byteCount) {
     heapReserver.accept(byteCount);
+  }
+
+  /**
+   * Calls {@link #reserveHeap} for the parameters of the URL, which each of {@code itemCount} items
+   * can parse again, store with its document, or quote in its error.
+   */
+  public void reserveParametersForItems(int itemCount) {
+    long itemBytes = -UNCOUNTED_PARAMETER_BYTES;
+    for (String value : parameters.values()) {
+      for (int index = 0; index < value.length(); index++) {
+        itemBytes += value.charAt(index) == ',' ? BYTES_PER_LIST_ELEMENT : BYTES_PER_CHARACTER;
+      }
+    }
+    if (itemBytes > 0) {
+      reserveHeap(itemBytes * itemCount);
+    }
+  }
+
+  /**
+   * Calls {@link #reserveHeap} if the index name of an item is long, because its error quotes it.
+   */
+  public void reserveIndexName(@Nullable String name) {
+    if (name != null && name.length() > UNCOUNTED_PARAMETER_BYTES / BYTES_PER_CHARACTER) {
+      reserveHeap((long) BYTES_PER_CHARACTER * name.length());
+    }
   }
 
   public String getMethod() {

@@ -1,6 +1,7 @@
 package wulan.rest.http;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -90,6 +91,25 @@ public final class RestRouter {
                 method, new Route(handler, access, path, template, precondition, leaseGate));
         Invariants.checkInvariant(previous == null, "%s %s is registered twice", method, path);
       }
+    }
+  }
+
+  /** Returns the routes of each handler, such as {@code GET /{index}/_doc/{id}}, in any order. */
+  public Collection<Set<String>> listRoutesByHandler() {
+    Map<RestHandler, Set<String>> routesByHandler = new HashMap<>();
+    collectRoutes(root, routesByHandler);
+    return routesByHandler.values();
+  }
+
+  private static void collectRoutes(PathNode node, Map<RestHandler, Set<String>> routesByHandler) {
+    node.routesByMethod.forEach(
+        (method, route) ->
+            routesByHandler
+                .computeIfAbsent(route.handler(), _ -> new TreeSet<>())
+                .add(method + " " + route.path()));
+    node.literalChildren.values().forEach(child -> collectRoutes(child, routesByHandler));
+    if (node.variableChild != null) {
+      collectRoutes(node.variableChild, routesByHandler);
     }
   }
 

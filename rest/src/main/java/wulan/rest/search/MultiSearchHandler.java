@@ -67,6 +67,7 @@ final class MultiSearchHandler implements RestHandler {
   @Override
   public Action prepareAction(RestRequest request) {
     List<JsonNode> lines = parseLines(request.getBody());
+    request.reserveParametersForItems(lines.size() / 2);
     List<RestRequest> headers = new ArrayList<>();
     List<DocumentLookups.Search> searches = new ArrayList<>();
     String pipelineName = request.getString("search_pipeline");

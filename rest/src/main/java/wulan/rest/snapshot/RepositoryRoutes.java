@@ -14,6 +14,7 @@ import wulan.rest.http.RestRouter;
 import wulan.rest.indices.IndexParameters;
 import wulan.runtime.Callback;
 import wulan.runtime.Json;
+import wulan.runtime.OptionLimits;
 import wulan.snapshot.repository.Repository;
 import wulan.snapshot.service.SnapshotService;
 import wulan.state.ClusterState;
@@ -43,6 +44,10 @@ record RepositoryRoutes(AdminContext context, SnapshotService service) {
             name,
             JsonFields.requireString(body, "type"),
             Settings.EMPTY.applyChanges(SettingsJson.parseSettings(body.path("settings"), "")));
+    definition
+        .settings()
+        .values()
+        .forEach((key, value) -> OptionLimits.checkLength(key, value.asText().length()));
     boolean verify = request.getBoolean("verify", SnapshotRoutes.getBoolean(body, "verify", true));
     RestHandler.Action register =
         context.prepareUpdate(

@@ -294,10 +294,11 @@ public final class HeapGuard {
 
   /**
    * A task that keeps calling {@link #checkTask} is stopped before it exhausts the heap, so only
-   * what it has allocated since its last call can endanger the node. No task does if all of them have
-   * allocated less than half of the heap's growth, because then other work is filling it.
+   * what it has allocated since its last call can endanger the node. No task does if all of them
+   * have allocated less than half of the heap's growth, because then other work is filling it.
    */
-  private void reportUsage(Sample sample, long totalTaskBytes, long tenuredBytes, long capacityBytes) {
+  private void reportUsage(
+      Sample sample, long totalTaskBytes, long tenuredBytes, long capacityBytes) {
     Task task = sample.task;
     if (task.startTenuredBytes < 0) {
       task.startTenuredBytes = previousTenuredBytes;
@@ -306,7 +307,9 @@ public final class HeapGuard {
     long heapGrowthBytes = tenuredBytes - task.startTenuredBytes;
     long growthBytes = Math.min(sample.allocatedBytes - task.checkedBytes, heapGrowthBytes);
     boolean endangersNode =
-        growthBytes > capacityBytes / DANGER_DIVISOR && tenuredBytes > capacityBytes / 2 && totalTaskBytes >= heapGrowthBytes / 2;
+        growthBytes > capacityBytes / DANGER_DIVISOR
+            && tenuredBytes > capacityBytes / 2
+            && totalTaskBytes >= heapGrowthBytes / 2;
     if (sample.allocatedBytes - task.reportedBytes >= REPORTED_BYTES
         || endangersNode != task.reportedDanger) {
       task.reportedBytes = sample.allocatedBytes;

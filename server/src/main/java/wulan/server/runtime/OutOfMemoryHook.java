@@ -63,13 +63,12 @@ final class OutOfMemoryHook {
       MemorySegment callback =
           linker.upcallStub(
               MethodHandles.lookup()
-                  .findStatic(OutOfMemoryHook.class, "handleEvent", CALLBACK_DESCRIPTOR.toMethodType()),
+                  .findStatic(
+                      OutOfMemoryHook.class, "handleEvent", CALLBACK_DESCRIPTOR.toMethodType()),
               CALLBACK_DESCRIPTOR,
               Arena.global());
       // A trial call links the exit. In an exhausted heap, linking would raise the event endlessly.
-      linker
-          .downcallHandle(callback, CALLBACK_DESCRIPTOR)
-          .invokeWithArguments(0L, 0L, 0, 0L, 0L);
+      linker.downcallHandle(callback, CALLBACK_DESCRIPTOR).invokeWithArguments(0L, 0L, 0, 0L, 0L);
       messageLength = EXIT_MESSAGE.length;
       exitFunction = findLibraryFunction("_exit");
       enableEvent(getToolInterface(), callback);
@@ -102,12 +101,11 @@ final class OutOfMemoryHook {
     return result.get(ADDRESS, 0);
   }
 
-  private static void enableEvent(MemorySegment toolInterface, MemorySegment callback) throws Throwable {
+  private static void enableEvent(MemorySegment toolInterface, MemorySegment callback)
+      throws Throwable {
     int callbackIndex = JVMTI_EVENT_RESOURCE_EXHAUSTED - JVMTI_MIN_EVENT_TYPE_VAL;
     MemorySegment callbacks = Arena.global().allocate(ADDRESS, callbackIndex + 1);
-    callbacks.setAtIndex(
-        ADDRESS,
-        callbackIndex, callback);
+    callbacks.setAtIndex(ADDRESS, callbackIndex, callback);
     callFunction(
         findFunction(toolInterface, SET_EVENT_CALLBACKS_INDEX),
         FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS, JAVA_INT),

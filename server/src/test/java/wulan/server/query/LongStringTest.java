@@ -17,17 +17,19 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
-import wulan.server.TestCluster;
+import wulan.server.SmallHeapNode;
 
 /**
  * Replaces each string of the manual's examples and of the recorded requests by 100 KB of text that
- * is expensive to parse. No response is a 5xx, and the node then restarts with what it has
- * accepted.
+ * is expensive to parse. No response of a {@link SmallHeapNode} is a 5xx, and it then restarts with
+ * what it has accepted.
  */
 class LongStringTest {
   private static final int TEXT_LENGTH = 100_000;
@@ -51,42 +53,51 @@ class LongStringTest {
 
   private static final Pattern EXAMPLE =
       Pattern.compile(
-          "^ {4}(?:curl (?:-X (\\w+) )?'?localhost:9200([^ ']+)'? --json '([^']+)'|(GET|POST|PUT) (/\\S+)\\n((?: {4}.+\\n)++))",
+          "^ {4}(?:curl (?:-X (\\w+) )?'?\"?(?:localhost:9200|\\$WULAN_URL)([^ '\"]+)['\"]? --json '([^']+)'|(GET|POST|PUT) (/\\S+)\\n((?: {4}.+\\n)++))",
           Pattern.MULTILINE);
+
+  /** A page that does not create this index assumes it. */
+  private static final String EXAMPLE_INDEX_PATH = "/listings";
 
   private record Request(String method, String path, JsonNode body) {}
 
   private final Set<String> replacedOptions = new HashSet<>();
-  private final List<String> failures = new ArrayList<>();
   private int requestCount;
 
+  static List<Path> listPagesWithExamples() throws IOException {
+    List<Path> pages = new ArrayList<>();
+    try (Stream<Path> files = Files.walk(Path.of("..", "docs"))) {
+      for (Path file : files.filter(path -> path.toString().endsWith(".md")).sorted().toList()) {
+        if (EXAMPLE.matcher(Files.readString(file)).find()) {
+          pages.add(file);
+        }
+      }
+    }
+    return pages;
+  }
+
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "guide/tutorial.md",
-        "reference/jobs.md",
-        "reference/result-pages.md",
-        "reference/saved-searches.md",
-        "reference/scripts.md",
-        "reference/suggesters.md",
-        "reference/vectors.md"
-      })
-  void answersTheExamplesOfTheManual(String page, @TempDir Path directory) throws IOException {
-    checkRequests(
-        directory,
-        EXAMPLE
-            .matcher(Files.readString(Path.of("..", "docs", page)))
-            .results()
-            .map(
-                example ->
-                    example.group(2) == null
-                        ? new Request(
-                            example.group(4), example.group(5), parseBody(example.group(6)))
-                        : new Request(
-                            Objects.requireNonNullElse(example.group(1), "POST"),
-                            example.group(2),
-                            parseBody(example.group(3))))
-            .toList());
+  @MethodSource("listPagesWithExamples")
+  void answersTheExamplesOfTheManual(Path page, @TempDir Path directory) throws Exception {
+    List<Request> requests =
+        new ArrayList<>(
+            EXAMPLE
+                .matcher(Files.readString(page))
+                .results()
+                .map(
+                    example ->
+                        example.group(2) == null
+                            ? new Request(
+                                example.group(4), example.group(5), parseBody(example.group(6)))
+                            : new Request(
+                                Objects.requireNonNullElse(example.group(1), "POST"),
+                                example.group(2),
+                                parseBody(example.group(3))))
+                .toList());
+    if (requests.stream().noneMatch(request -> request.path().equals(EXAMPLE_INDEX_PATH))) {
+      requests.addFirst(new Request("PUT", EXAMPLE_INDEX_PATH, Json.createObject()));
+    }
+    checkRequests(directory, requests);
   }
 
   @ParameterizedTest
@@ -101,7 +112,7 @@ class LongStringTest {
         "suggesters",
         "term-vectors"
       })
-  void answersTheRecordedRequests(String name, @TempDir Path directory) throws IOException {
+  void answersTheRecordedRequests(String name, @TempDir Path directory) throws Exception {
     checkRequests(
         directory,
         RecordedRequestsTest.readSteps(name)
@@ -113,39 +124,29 @@ class LongStringTest {
             .toList());
   }
 
-  private void checkRequests(Path directory, List<Request> requests) throws IOException {
-    try (TestCluster cluster = new TestCluster(directory, 1)) {
+  private void checkRequests(Path directory, List<Request> requests) throws Exception {
+    try (SmallHeapNode node = new SmallHeapNode(directory)) {
       for (Request request : requests) {
         JsonNode body = request.body();
-        cluster.sendRequest(
+        node.sendRequest(
             request.method(), request.path(), body.isObject() ? body.toString() : body.textValue());
         if (body.isObject()) {
-          replaceStrings(body, "", "", option -> sendVariant(cluster, request, option));
+          replaceStrings(body, "", "", option -> sendVariant(node, request, option));
         }
       }
-      assertThat(failures).isEmpty();
       assertThat(requestCount).isPositive();
-
-      cluster.stopNode(0);
-      cluster.startNode(0);
-      cluster.sendOk("GET", "/_cluster/health?wait_for_status=yellow&timeout=100s", null);
-      assertThat(cluster.sendOk("GET", "/_search?size=0", null).at("/_shards/failed").asInt())
-          .isZero();
+      node.assertNoFailureAndRestart();
     }
   }
 
   /** An index definition gets a name of its own, so that it is built and not only refused. */
-  private void sendVariant(TestCluster cluster, Request request, String option) {
+  private void sendVariant(SmallHeapNode node, Request request, String option) {
     requestCount++;
     boolean createsIndex = request.method().equals("PUT") && request.path().matches("/[^_/][^/]*");
     String path = createsIndex ? "/variant-" + requestCount : request.path();
-    TestCluster.Response response =
-        cluster.sendRequest(request.method(), path, request.body().toString());
-    if (response.status() >= 500 || response.body().contains("\"internal_error\"")) {
-      failures.add("%s %s: %.300s".formatted(path, option, response.body()));
-    }
-    if (createsIndex && response.status() == 200) {
-      cluster.sendOk("DELETE", path, null);
+    int status = node.checkRequest(option, request.method(), path, request.body().toString());
+    if (createsIndex && status == 200) {
+      node.sendOk("DELETE", path, null);
     }
   }
 
