@@ -11,6 +11,8 @@
 | 10% | 25.4 s | 23.0 s | 20 |
 | 5% | 149 s | 44 s | 10 |
 
+One timely sample does not separate two delays, because it can overtake the last late one. The figures are from before that condition.
+
 Holding the lateness for a whole window was rejected: in a model of the rule, a fault of 12 s then caused a mark in 22% of the runs, against none.
 
 **Cost.** A host whose network loses packets is marked sooner and at a lower rate of loss. The number of marks on noisy hosts was not measured.

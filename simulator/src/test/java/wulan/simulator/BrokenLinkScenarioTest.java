@@ -115,6 +115,22 @@ class BrokenLinkScenarioTest {
         .isOne();
   }
 
+  @ParameterizedTest
+  @EnumSource(LinkFault.class)
+  void repairOfTheLinkAtAnyTimeEvictsNoNode(LinkFault fault) {
+    startCluster(3);
+    SteadyLoad load = new SteadyLoad(fixture.checked, fixture.index, fixture.otherNodes, 2);
+
+    for (int faultMillis = 300; faultMillis < 7000; faultMillis += 230) {
+      Runnable repair = breakLink(fixture.network, fault, fixture.getLeader(), fixture.replica);
+      fixture.simulation.runFor(Nanos.ofMillis(faultMillis));
+      repair.run();
+      fixture.simulation.runFor(Nanos.ofSeconds(3));
+
+      assertThat(load.getEvictionCount()).as("evictions after %d ms", faultMillis).isZero();
+    }
+  }
+
   @Test
   void deferralEndsIfNoFollowerReachesMoreNodes() {
     startCluster(5);
@@ -165,25 +181,29 @@ class BrokenLinkScenarioTest {
     fixture.simulation.runFor(Nanos.ofSeconds(2));
   }
 
-  private static void breakLink(
+  /** Returns the action that repairs the link. */
+  private static Runnable breakLink(
       SimulatedNetwork network, LinkFault fault, SimulatedNode leader, SimulatedNode node) {
     List<NodeAddress> ends = List.of(leader.getAddress(), node.getAddress());
     switch (fault) {
       case DROPPED -> network.partitionNetwork(ends.subList(0, 1), ends.subList(1, 2));
       case DROPPED_FROM_LEADER -> network.blockOneWay(ends.getFirst(), ends.getLast());
       case DROPPED_TO_LEADER -> network.blockOneWay(ends.getLast(), ends.getFirst());
-      case REFUSED ->
-          network.addFilter(
-              (source, destination, _) -> {
-                if (!ends.contains(source) || !ends.contains(destination)) {
-                  return true;
-                }
-                for (Lane.Kind lane : Lane.Kind.values()) {
-                  network.resetConnection(source, destination, lane);
-                  network.resetConnection(destination, source, lane);
-                }
-                return false;
-              });
+      case REFUSED -> {
+        return network.addFilter(
+                (source, destination, _) -> {
+                  if (!ends.contains(source) || !ends.contains(destination)) {
+                    return true;
+                  }
+                  for (Lane.Kind lane : Lane.Kind.values()) {
+                    network.resetConnection(source, destination, lane);
+                    network.resetConnection(destination, source, lane);
+                  }
+                  return false;
+                })
+            ::cancelTask;
+      }
     }
+    return network::healPartitions;
   }
 }

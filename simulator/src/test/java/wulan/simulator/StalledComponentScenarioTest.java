@@ -14,7 +14,9 @@ import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.ShardId;
 import wulan.runtime.network.Lane;
+import wulan.runtime.network.NodeAddress;
 import wulan.simulator.cluster.SimulatedNode;
+import wulan.simulator.fault.MessageKinds;
 import wulan.simulator.history.WriteCall;
 import wulan.state.node.NodeInfo;
 
@@ -62,6 +64,20 @@ class StalledComponentScenarioTest {
 
     assertThat(fixture.getNodeInfo(fixture.primary).problems().isStalled()).isTrue();
     assertThat(fixture.getRouting().findActivePrimary(fixture.getState())).isNotNull();
+  }
+
+  @Test
+  void leaderWhosePublicationsAreBlockedIsReplaced() {
+    startCluster();
+    NodeAddress leader = fixture.getLeader().getAddress();
+    fixture.addFilter(
+        (source, _, message) -> !(source.equals(leader) && MessageKinds.carriesState(message)));
+
+    fixture.stopNode(fixture.primary);
+
+    assertThat(fixture.awaitSeqNo(fixture.startWrite(fixture.replica), Nanos.ofSeconds(10)))
+        .isOne();
+    fixture.verifyGuarantees();
   }
 
   @Test

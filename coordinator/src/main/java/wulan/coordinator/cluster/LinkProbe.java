@@ -68,13 +68,16 @@ final class LinkProbe {
           .reduce(0L, Math::max);
     }
 
-    /** Counts the runs of consecutive samples above {@code thresholdNanos}. */
+    /**
+     * Counts the runs of samples above {@code thresholdNanos}. One lower sample ends no run,
+     * because at the end of a delay it can overtake the last late one.
+     */
     private int countRunsAbove(long thresholdNanos) {
       int runCount = 0;
-      long previousNanos = 0;
+      int timelyCount = MAX_SAMPLE_COUNT;
       for (long nanos : samples) {
-        runCount += nanos > thresholdNanos && previousNanos <= thresholdNanos ? 1 : 0;
-        previousNanos = nanos;
+        runCount += nanos > thresholdNanos && timelyCount > 1 ? 1 : 0;
+        timelyCount = nanos > thresholdNanos ? 0 : timelyCount + 1;
       }
       return runCount;
     }

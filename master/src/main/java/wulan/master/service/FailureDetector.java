@@ -56,6 +56,7 @@ final class FailureDetector {
   private static final int NEEDLESS_EVICTION_TICKS = 30;
 
   private static final int STUCK_APPLIER_TICKS = 300;
+  private static final int STALLED_PUBLICATION_TICKS = 50;
   private static final long STALLED_NANOS = Nanos.ofSeconds(5);
 
   /** What is known of one process. */
@@ -143,6 +144,22 @@ final class FailureDetector {
   boolean isMarkDeferred(NodeInfo node) {
     Observation observation = observations.get(node.identity());
     return observation != null && observation.deferred;
+  }
+
+  /**
+   * Returns whether all other nodes, and at least two, send heartbeats but receive no state
+   * version. The fault is then this master's.
+   */
+  boolean isPublicationStalled() {
+    List<Observation> others =
+        listOnlineNodes().stream()
+            .filter(node -> !node.getId().equals(state.masterId()))
+            .map(this::watchNode)
+            .filter(observation -> tick - observation.heartbeatTick <= OVERDUE_TICKS)
+            .toList();
+    return others.size() >= 2
+        && others.stream()
+            .allMatch(observation -> tick - observation.progressTick > STALLED_PUBLICATION_TICKS);
   }
 
   void setState(ClusterState newState) {
@@ -303,10 +320,14 @@ final class FailureDetector {
     }
   }
 
-  /** Returns whether requests of {@code node} or replies to it are missing, while others flow. */
+  /**
+   * Returns whether requests of {@code node} or replies to it are missing, while others flow. After
+   * a repair, that lasts until a heartbeat proves a round trip.
+   */
   private boolean hasStalledConnection(NodeInfo node) {
     return (contacts.getSilenceTicks(node.identity()) >= STALLED_CONNECTION_TICKS
-            || watchNode(node).missedReplyCount > 0)
+            || watchNode(node).missedReplyCount > 0
+            || tick - watchNode(node).roundTripTick > OVERDUE_TICKS + HEARTBEAT_TICKS)
         && !sharedSilence.isHostPaused(node);
   }
 

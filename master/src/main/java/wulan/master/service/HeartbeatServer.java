@@ -63,6 +63,7 @@ final class HeartbeatServer {
     boolean forwarding;
     long nextWarningNanos;
     int unjoinedCheckCount;
+    int offerCount;
 
     Session(MasterTerm masterTerm, ClusterState state, long nowNanos, FailureDetector detector) {
       this.term = state.term();
@@ -153,15 +154,23 @@ final class HeartbeatServer {
       forwardHeartbeats(session);
       if (session.detector.getTick() % PROBE_INTERVAL_TICKS == 0) {
         probeOfflineMasters(session.state);
-        handOverIfRefused(session);
+        handOverIfUnable(session);
       }
     }
   }
 
-  /** A process that cannot join, as with an undeclared zone, gets no state and runs no snapshot. */
-  private void handOverIfRefused(Session current) {
+  /**
+   * A process that cannot join, as with an undeclared zone, gets no state and runs no snapshot. One
+   * whose state lane is blocked commits failovers of which no node learns.
+   */
+  private void handOverIfUnable(Session current) {
     boolean joined = current.state.findProcess(identity) != null;
     current.unjoinedCheckCount = joined ? 0 : current.unjoinedCheckCount + 1;
+    if (current.detector.isPublicationStalled()) {
+      LOGGER.warn("no other node applies the published state; handing over the leadership");
+    } else if (current.unjoinedCheckCount <= MAX_UNJOINED_CHECK_COUNT) {
+      return;
+    }
     List<NodeAddress> successors =
         raft.listVoters().stream()
             .flatMap(voter -> Stream.ofNullable(current.state.getNode(voter.id())))
@@ -170,8 +179,8 @@ final class HeartbeatServer {
                     node.online() && !node.shuttingDown() && !node.getId().equals(identity.id()))
             .map(NodeInfo::getAddress)
             .toList();
-    if (current.unjoinedCheckCount > MAX_UNJOINED_CHECK_COUNT && !successors.isEmpty()) {
-      raft.offerLeadership(successors.get(current.unjoinedCheckCount % successors.size()));
+    if (!successors.isEmpty()) {
+      raft.offerLeadership(successors.get(current.offerCount++ % successors.size()));
     }
   }
 
