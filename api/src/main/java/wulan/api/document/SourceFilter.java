@@ -3,6 +3,7 @@ package wulan.api.document;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.OptionLimits;
 import wulan.runtime.Wildcards;
@@ -21,16 +22,25 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
   /** Each pattern is compared with each key of each returned source. */
   private static final int MAX_PATTERN_COUNT = 4096;
 
+  private static final int MAX_WILDCARD_COUNT = 256;
+
   /** Parses a body's {@code _source}: a boolean, a pattern, an array, or includes and excludes. */
   public static SourceFilter parseFilter(JsonNode json) {
-    SourceFilter filter = parseMappingFilter(json);
-    int patternCount = filter.includes.size() + filter.excludes.size();
-    if (patternCount > MAX_PATTERN_COUNT && !OptionLimits.isAccepted()) {
-      throw WulanException.createIllegalArgument(
-          "[_source] can have at most %d patterns, but had %d"
-              .formatted(MAX_PATTERN_COUNT, patternCount));
+    return parseMappingFilter(json).checkPatternCount();
+  }
+
+  /** Returns this filter of a request, or throws a 400. */
+  public SourceFilter checkPatternCount() {
+    int patternCount = includes.size() + excludes.size();
+    if (patternCount > MAX_WILDCARD_COUNT && !OptionLimits.isAccepted()) {
+      long wildcardCount = Stream.concat(includes.stream(), excludes.stream()).filter(Wildcards::isPattern).count();
+      if (patternCount > MAX_PATTERN_COUNT || wildcardCount > MAX_WILDCARD_COUNT) {
+        throw WulanException.createIllegalArgument(
+            "[_source] can have at most %d patterns, and %d with a wildcard, but had %d and %d"
+                .formatted(MAX_PATTERN_COUNT, MAX_WILDCARD_COUNT, patternCount, wildcardCount));
+      }
     }
-    return filter;
+    return this;
   }
 
   /** Returns the filter that a mapping puts on every returned source; {@code json} null is none. */

@@ -39,6 +39,14 @@ public final class AnalysisReport {
   /** An explained token also shows its bytes in hexadecimal. */
   private static final long EXPLAINED_BYTES_PER_CHARACTER = 4;
 
+  /** A unit of work is one character in one stage. */
+  private static final long MAX_WORK_COUNT = 50_000_000;
+
+  /** Starting a stage for a text costs as much as this many characters. */
+  private static final long WORK_PER_TEXT = 256;
+
+  private static final int CHARACTERS_PER_TOKEN = 8;
+
   private final IndexAnalyzers analyzers;
   private final AnalyzeRequest request;
   private final int maxTokenCount;
@@ -90,6 +98,7 @@ public final class AnalysisReport {
   }
 
   private JsonNode buildReport(NamedAnalyzer analyzer, int positionGap) {
+    checkWork(analyzer);
     ObjectNode response = Json.createObject();
     try {
       if (!request.explain()) {
@@ -116,6 +125,21 @@ public final class AnalysisReport {
           "analyzer [" + analyzer.name() + "] failed: " + exception);
     }
     return response;
+  }
+
+  /** Texts without tokens and character filters take no steps of a {@code StepBudget}. */
+  private void checkWork(NamedAnalyzer analyzer) {
+    long workCount = request.texts().stream().mapToLong(text -> WORK_PER_TEXT + text.length()).sum();
+    if (analyzer.analyzer() instanceof ChainAnalyzer chain) {
+      int tokenFilterCount = chain.getTokenFilters().size();
+      workCount *= 1 + chain.getCharFilters().size() + tokenFilterCount / CHARACTERS_PER_TOKEN;
+      workCount *= request.explain() ? tokenFilterCount + 2 : 1;
+    }
+    if (workCount > MAX_WORK_COUNT) {
+      throw WulanException.createIllegalArgument(
+          "the filters of an _analyze request can read at most %d characters together, but would read about %d"
+              .formatted(MAX_WORK_COUNT, workCount));
+    }
   }
 
   private void explainStages(ObjectNode detail, ChainAnalyzer chain, int positionGap)

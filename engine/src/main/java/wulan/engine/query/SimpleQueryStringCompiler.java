@@ -5,6 +5,8 @@ import java.util.Locale;
 import java.util.Map;
 import org.apache.lucene.queryparser.simple.SimpleQueryParser;
 import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 import wulan.api.query.Fuzziness;
@@ -17,6 +19,9 @@ import wulan.runtime.WulanException;
  * Compiles one simple_query_string: Lucene parses the syntax, and this class builds the clauses.
  */
 final class SimpleQueryStringCompiler extends SimpleQueryParser {
+  /** A group of {@link QuerySyntax#checkSize} can take three levels. */
+  private static final int MAX_NESTING_DEPTH = 300;
+
   private final Compilation compilation;
   private final SimpleQueryString query;
   private final MatchOptions options;
@@ -35,8 +40,23 @@ final class SimpleQueryStringCompiler extends SimpleQueryParser {
 
   Query compileQuery() {
     QuerySyntax.checkSize(query.match().text());
-    return compilation.minimumShouldMatch.applyToText(
-        parse(query.match().text()), options.minimumShouldMatch());
+    Query parsed = parse(query.match().text());
+    checkNesting(parsed, 1);
+    return compilation.minimumShouldMatch.applyToText(parsed, options.minimumShouldMatch());
+  }
+
+  /** Lucene nests one more query at each change between {@code +} and {@code |}. */
+  private static void checkNesting(@Nullable Query part, int depth) {
+    if (part instanceof BooleanQuery bool) {
+      if (depth > MAX_NESTING_DEPTH) {
+        throw WulanException.createIllegalArgument(
+            "the groups and changes of the operator of a [simple_query_string] can nest at most %d levels"
+                .formatted(MAX_NESTING_DEPTH));
+      }
+      for (BooleanClause clause : bool.clauses()) {
+        checkNesting(clause.query(), depth + 1);
+      }
+    }
   }
 
   @Override

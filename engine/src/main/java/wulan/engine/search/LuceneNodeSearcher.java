@@ -535,6 +535,8 @@ public final class LuceneNodeSearcher implements NodeSearcher {
       return Cancellation.runCancellable(checkDeadline, () -> TaskMemory.runTask(task::runTask));
     } catch (WulanException | CorruptRecordException exception) {
       throw exception;
+    } catch (StackOverflowError _) {
+      throw WulanException.createIllegalArgument("the search is nested too deeply to be executed");
     } catch (IOException | RuntimeException exception) {
       if (exception instanceof RuntimeException unchecked
           && QueryCompiler.translateFailure(unchecked) instanceof WulanException refusal) {

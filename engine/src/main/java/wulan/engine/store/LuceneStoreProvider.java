@@ -251,7 +251,17 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
       store.getSearchAccess().inheritOrder(listOrderModels(shardId));
       store.getSearchAccess().joinSharedIndex(shardId, sharedIndexes);
       openStores.put(shardId, store);
-      if (previous == null) { // A store that reopens after a failure must serve at once.
+      prepareOpenedStore(shardId, index, store, previous == null);
+      return store;
+    } catch (IOException exception) {
+      throw classifyFailure(shardId, exception);
+    }
+  }
+
+  /** Closes {@code store} after any failure, because an open one would refuse the next attempt. */
+  private void prepareOpenedStore(ShardId shardId, IndexMetadata index, LuceneShardStore store, boolean isFirstOpening) throws IOException {
+    try {
+      if (isFirstOpening) { // A store that reopens after a failure must serve at once.
         store.getSearchAccess().preloadSearchedSegments();
       }
       if (receivedShards.remove(shardId)) {
@@ -260,9 +270,9 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
       if (store.getSearchAccess().needsWarmUp()) {
         openListener.accept(shardId, index);
       }
-      return store;
-    } catch (IOException exception) {
-      throw classifyFailure(shardId, exception);
+    } catch (Throwable failure) {
+      IOUtils.closeWhileSuppressingExceptions(failure, store);
+      throw failure;
     }
   }
 

@@ -2,6 +2,8 @@ package wulan.engine.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.api.Test;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -39,6 +41,33 @@ class CopyWarmUpTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void warmsOnlyACopyWhoseIndexIsNotCached(boolean isOrdered) throws IOException {
+    createStore(isOrdered);
+
+    try (LuceneStoreProvider provider = openProvider()) {
+      SearchedGroup _ = new SearchedGroup(provider, schemas, 1);
+    }
+
+    assertThat(warmedShards).hasSize(isOrdered ? 0 : 1);
+  }
+
+  @Test
+  void opensACopyAgainAfterAnErrorInItsWarmUp() throws IOException {
+    createStore(false);
+
+    try (LuceneStoreProvider provider = openProvider()) {
+      provider.setOpenListener(
+          (_, _) -> {
+            throw new StackOverflowError();
+          });
+      assertThatThrownBy(() -> new SearchedGroup(provider, schemas, 1))
+          .isInstanceOf(StackOverflowError.class);
+
+      provider.setOpenListener((_, _) -> {});
+      assertThat(new SearchedGroup(provider, schemas, 1).getStore(0)).isNotNull();
+    }
+  }
+
+  private void createStore(boolean isOrdered) throws IOException {
     try (LuceneStoreProvider provider = openProvider()) {
       SearchedGroup group = new SearchedGroup(provider, schemas, 1);
       assertThat(warmedShards).as("for an empty store").isEmpty();
@@ -50,11 +79,5 @@ class CopyWarmUpTest {
       }
       group.getStore(0).commitStore(new byte[0]);
     }
-
-    try (LuceneStoreProvider provider = openProvider()) {
-      SearchedGroup _ = new SearchedGroup(provider, schemas, 1);
-    }
-
-    assertThat(warmedShards).hasSize(isOrdered ? 0 : 1);
   }
 }

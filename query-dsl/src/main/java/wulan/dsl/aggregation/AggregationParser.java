@@ -30,6 +30,9 @@ import wulan.state.mapping.GeoPoint;
 
 /** Parses the {@code aggs} section of a search. Malformed input is a 400. */
 public final class AggregationParser {
+  /** A comparison of two buckets recurses once for each key. */
+  private static final int MAX_ORDER_KEY_COUNT = 64;
+
   private static final int MAX_GEOHASH_LENGTH = 12;
   private static final double EQUATOR_METERS = 2 * Math.PI * 6_378_137;
   private static final double MERIDIAN_METERS = Math.PI * 6_356_752.314245;
@@ -226,7 +229,10 @@ public final class AggregationParser {
           new BucketOrder(
               path.equals("_term") || path.equals("_time") ? BucketOrder.KEY : path, ascending));
     }
-    if (order.isEmpty()) {
+    if (order.size() > MAX_ORDER_KEY_COUNT) {
+      throw options.createFailure(
+          "[order] can have at most %d keys, but had %d".formatted(MAX_ORDER_KEY_COUNT, order.size()));
+    } else if (order.isEmpty()) {
       order.add(defaultOrder);
     }
     order.add(BucketOrder.KEY_ASCENDING);

@@ -67,14 +67,15 @@ public final class AnalyzeHandler implements RestHandler {
                   }
                   runningCount++;
                   executor.submitTask(
-                      () ->
-                          analyzer.analyzeText(
+                      () -> {
+                          if (request.isCancelled()) { throw RestRequest.createCancellation(); }
+                          return analyzer.analyzeText(
                               indexName == null
                                   ? null
                                   : IndexResolver.resolveReadTarget(state, indexName, null)
                                       .index()
                                       .metadata(),
-                              analyzeRequest),
+                              analyzeRequest); },
                       Callback.createCallback(
                           response -> {
                             runningCount--;

@@ -78,6 +78,7 @@ record MultiGetHandler(DocumentReader reader, StoredFieldExtractor extractor)
                       generator.writeStartObject();
                       generator.writeArrayFieldStart("docs");
                       for (int i = 0; i < gets.size(); i++) {
+                        if (request.isCancelled()) { throw RestRequest.createCancellation(); }
                         gets.get(i).writeOutcome(generator, outcomes.get(i), extractor);
                       }
                       generator.writeEndArray();

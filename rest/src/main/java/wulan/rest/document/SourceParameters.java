@@ -26,6 +26,6 @@ public final class SourceParameters {
     return new SourceFilter(
         true,
         includes.isEmpty() && !"true".equals(source) ? request.getList("_source") : includes,
-        excludes);
+        excludes).checkPatternCount();
   }
 }

@@ -296,7 +296,7 @@ final class SearchAttempt {
     }
     try {
       step.run();
-    } catch (RuntimeException exception) {
+    } catch (RuntimeException | StackOverflowError exception) {
       if (task.isEnded()) {
         throw exception; // It is from the callback of the search.
       }
