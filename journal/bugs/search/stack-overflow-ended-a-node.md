@@ -10,6 +10,6 @@
 
 The other loops that chain comparators or predicates, in `_cat` and in pipeline aggregations, already have bounded lists.
 
-**Cost.** A text with over 300 changes of the operator is now a 400, where up to about 800 worked. The check walks the parsed query once (not measured).
+**Cost.** A text with over 300 changes of the operator is now a 400, where up to about 800 worked. An earlier saved search with such a text fails percolations with a 400 that names it. The check walks the parsed query once (not measured).
 
 **Tests.** `recursion.txt` of `EndpointLimitsTest`, and `CopyWarmUpTest.opensACopyAgainAfterAnErrorInItsWarmUp`.

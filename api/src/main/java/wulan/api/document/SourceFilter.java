@@ -33,7 +33,8 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
   public SourceFilter checkPatternCount() {
     int patternCount = includes.size() + excludes.size();
     if (patternCount > MAX_WILDCARD_COUNT && !OptionLimits.isAccepted()) {
-      long wildcardCount = Stream.concat(includes.stream(), excludes.stream()).filter(Wildcards::isPattern).count();
+      long wildcardCount =
+          Stream.concat(includes.stream(), excludes.stream()).filter(Wildcards::isPattern).count();
       if (patternCount > MAX_PATTERN_COUNT || wildcardCount > MAX_WILDCARD_COUNT) {
         throw WulanException.createIllegalArgument(
             "[_source] can have at most %d patterns, and %d with a wildcard, but had %d and %d"

@@ -18,7 +18,8 @@ class SourceFilterTest {
 
     assertThatThrownBy(() -> SourceFilter.parseFilter(patterns))
         .hasMessageContaining("at most 4096");
-    assertThatThrownBy(() -> SourceFilter.parseFilter(Json.parseJson("[" + "\"a*\",".repeat(256) + "\"b*\"]")))
+    assertThatThrownBy(
+            () -> SourceFilter.parseFilter(Json.parseJson("[" + "\"a*\",".repeat(256) + "\"b*\"]")))
         .hasMessageContaining("256 with a wildcard");
     assertThat(SourceFilter.parseMappingFilter(patterns).includes()).hasSize(4097);
   }

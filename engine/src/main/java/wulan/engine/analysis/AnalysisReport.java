@@ -129,7 +129,8 @@ public final class AnalysisReport {
 
   /** Texts without tokens and character filters take no steps of a {@code StepBudget}. */
   private void checkWork(NamedAnalyzer analyzer) {
-    long workCount = request.texts().stream().mapToLong(text -> WORK_PER_TEXT + text.length()).sum();
+    long workCount =
+        request.texts().stream().mapToLong(text -> WORK_PER_TEXT + text.length()).sum();
     if (analyzer.analyzer() instanceof ChainAnalyzer chain) {
       int tokenFilterCount = chain.getTokenFilters().size();
       workCount *= 1 + chain.getCharFilters().size() + tokenFilterCount / CHARACTERS_PER_TOKEN;

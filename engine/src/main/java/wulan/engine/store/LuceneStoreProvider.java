@@ -259,7 +259,9 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
   }
 
   /** Closes {@code store} after any failure, because an open one would refuse the next attempt. */
-  private void prepareOpenedStore(ShardId shardId, IndexMetadata index, LuceneShardStore store, boolean isFirstOpening) throws IOException {
+  private void prepareOpenedStore(
+      ShardId shardId, IndexMetadata index, LuceneShardStore store, boolean isFirstOpening)
+      throws IOException {
     try {
       if (isFirstOpening) { // A store that reopens after a failure must serve at once.
         store.getSearchAccess().preloadSearchedSegments();

@@ -231,7 +231,8 @@ public final class AggregationParser {
     }
     if (order.size() > MAX_ORDER_KEY_COUNT) {
       throw options.createFailure(
-          "[order] can have at most %d keys, but had %d".formatted(MAX_ORDER_KEY_COUNT, order.size()));
+          "[order] can have at most %d keys, but had %d"
+              .formatted(MAX_ORDER_KEY_COUNT, order.size()));
     } else if (order.isEmpty()) {
       order.add(defaultOrder);
     }

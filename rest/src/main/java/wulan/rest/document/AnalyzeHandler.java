@@ -68,14 +68,17 @@ public final class AnalyzeHandler implements RestHandler {
                   runningCount++;
                   executor.submitTask(
                       () -> {
-                          if (request.isCancelled()) { throw RestRequest.createCancellation(); }
-                          return analyzer.analyzeText(
-                              indexName == null
-                                  ? null
-                                  : IndexResolver.resolveReadTarget(state, indexName, null)
-                                      .index()
-                                      .metadata(),
-                              analyzeRequest); },
+                        if (request.isCancelled()) {
+                          throw RestRequest.createCancellation();
+                        }
+                        return analyzer.analyzeText(
+                            indexName == null
+                                ? null
+                                : IndexResolver.resolveReadTarget(state, indexName, null)
+                                    .index()
+                                    .metadata(),
+                            analyzeRequest);
+                      },
                       Callback.createCallback(
                           response -> {
                             runningCount--;

@@ -78,7 +78,9 @@ record MultiGetHandler(DocumentReader reader, StoredFieldExtractor extractor)
                       generator.writeStartObject();
                       generator.writeArrayFieldStart("docs");
                       for (int i = 0; i < gets.size(); i++) {
-                        if (request.isCancelled()) { throw RestRequest.createCancellation(); }
+                        if (request.isCancelled()) {
+                          throw RestRequest.createCancellation();
+                        }
                         gets.get(i).writeOutcome(generator, outcomes.get(i), extractor);
                       }
                       generator.writeEndArray();

@@ -24,8 +24,9 @@ public final class SourceParameters {
       return SourceFilter.NONE;
     }
     return new SourceFilter(
-        true,
-        includes.isEmpty() && !"true".equals(source) ? request.getList("_source") : includes,
-        excludes).checkPatternCount();
+            true,
+            includes.isEmpty() && !"true".equals(source) ? request.getList("_source") : includes,
+            excludes)
+        .checkPatternCount();
   }
 }
