@@ -123,7 +123,7 @@ public final class Node implements Closeable {
             guard,
             options.isTemporary()
                 ? assembly.getMetrics()
-                : assembly.getMetrics().addObserver(new AuditLog(dataLoop, security != null)),
+                : assembly.getMetrics().addObserver(new AuditLog(dataLoop)),
             activeRequests,
             runtime.getRequestPacer(),
             security == null ? null : security::getHttpContext,

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore onto a closed index, whose document {@code second} the snapshot lacks. */
@@ -180,6 +181,47 @@ class ClosedIndexRestoreTest {
 
     assertThat(backups.listIds("cars-1")).containsExactly("first");
     assertThat(backups.listIds("cars")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"cars, defines it without that filter", "public, banned"})
+  void refusesToChangeWhatAFilteredAliasSelects(String alias, String expectedReason) {
+    retakeSnapshotWithoutDynamicFields();
+    excludeBannedListings(alias);
+
+    assertThat(backups.send(400, "POST", RESTORE_PATH, null).at("/error/reason").asText())
+        .contains("filtered alias [" + alias + "]", expectedReason);
+
+    backups.send(200, "DELETE", "/cars-1/_alias/" + alias, null);
+    assertThat(backups.restoreSnapshot("backups/monday", null)).isZero();
+  }
+
+  @Test
+  void keepsTheClosedIndexIfAFilterOfALaterFieldIsSetDuringTheRestore() throws Exception {
+    retakeSnapshotWithoutDynamicFields();
+    startHeldRestore();
+    excludeBannedListings("public");
+
+    backups.enableAllocation(true);
+
+    TestCluster.waitUntil(
+        () -> backups.cluster.sendRequest("POST", "/cars-1/_open", null).status() == 200);
+    assertThat(backups.send(200, "GET", "/public/_mapping", null).toString()).contains("banned");
+  }
+
+  private void retakeSnapshotWithoutDynamicFields() {
+    backups.send(200, "PUT", "/cars-1/_mapping", "{'dynamic':false}");
+    backups.send(200, "DELETE", "/_snapshot/backups/monday", null);
+    backups.takeSnapshot("backups/monday", "cars-1");
+  }
+
+  private void excludeBannedListings(String alias) {
+    backups.send(200, "PUT", "/cars-1/_mapping", "{'properties':{'banned':{'type':'keyword'}}}");
+    backups.send(
+        200,
+        "PUT",
+        "/cars-1/_alias/" + alias,
+        "{'filter':{'bool':{'must_not':{'term':{'banned':'Yes'}}}}}");
   }
 
   @Test

@@ -550,6 +550,36 @@ class LiveReindexTest {
     cluster.sendExpecting(200, "PUT", "/defined/_settings", analysis);
   }
 
+  /** The edit of the first listing makes the job copy the second value first. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "fraction | 1.5 | 2 | {}",
+        "templated | 1.5 | 2 | {'dynamic_templates':[{'a':{'match':'a','mapping':{'type':'ip'}}}]}",
+        "digits | '5' | 6 | {}",
+        "day | '2027-01-10' | 1799597816000 | {}",
+        "flag | true | 'false' | {}"
+      })
+  void keepsTheTypeOfADynamicField(String alias, String first, String second, String mapping)
+      throws Exception {
+    createIndices(alias, 1, "{'mappings':" + mapping + "}");
+    new ListingFeed(10).loadListings(cluster, alias);
+    String task = startPausedSwap(cluster, alias);
+    cluster.sendExpecting(201, "PUT", "/" + alias + "/_doc/a", "{'size':{'v':" + first + "}}");
+    cluster.sendExpecting(201, "PUT", "/" + alias + "/_doc/b", "{'size':{'v':" + second + "}}");
+    cluster.sendExpecting(200, "POST", "/" + alias + "/_update/a", "{'doc':{'mileage':5}}");
+    cluster.sendOk("POST", "/_reindex/" + task + "/_rethrottle?requests_per_second=-1", null);
+
+    assertThat(waitForTask(task).path("alias_swapped").asBoolean()).isTrue();
+    JsonNode mappings = cluster.sendOk("GET", "/" + alias + "-*/_mapping", null);
+    String pointer = "/mappings/properties/size/properties/v";
+    assertThat(mappings.path(alias + "-2").at(pointer))
+        .isNotEmpty()
+        .isEqualTo(mappings.path(alias + "-1").at(pointer));
+  }
+
   /** The edits keep, move, replace and add large values, which only one destination indexes. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

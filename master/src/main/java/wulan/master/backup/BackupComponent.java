@@ -148,7 +148,7 @@ public final class BackupComponent implements MasterComponent {
         }
       }
       if (run instanceof BackupRun.Restore restore) {
-        IndexReplacement.reconcileRun(builder, restore);
+        IndexReplacement.reconcileRun(builder, restore, validator);
         if (isRestoreOver(builder.getState(), restore)) {
           applyChange(builder, new BackupChange.EndRun(run.id(), null));
         }

@@ -33,6 +33,7 @@ import wulan.state.index.IndexBlock;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexSettings;
 import wulan.state.index.IndexState;
+import wulan.state.index.IndexValidator;
 import wulan.state.settings.Settings;
 
 /** Replaces closed indices by {@link StagedIndex staged} ones, once those are whole. */
@@ -100,7 +101,7 @@ final class IndexReplacement {
   }
 
   /** Deletes the staged indices of {@code run} that are obsolete, and installs the whole ones. */
-  static void reconcileRun(StateBuilder builder, BackupRun.Restore run) {
+  static void reconcileRun(StateBuilder builder, BackupRun.Restore run, IndexValidator validator) {
     ClusterState state = builder.getState();
     List<StagedIndex> whole = new ArrayList<>();
     for (StagedIndex staged : StagedIndex.listStaged(state, run)) {
@@ -128,7 +129,7 @@ final class IndexReplacement {
       return;
     }
     try {
-      installIndices(builder.getState(), run, whole).forEach(builder::applyChange);
+      installIndices(builder.getState(), run, whole, validator).forEach(builder::applyChange);
     } catch (WulanException conflict) {
       whole.forEach(staged -> failReplacement(builder, staged, conflict));
       returnAliases(builder, run);
@@ -268,7 +269,10 @@ final class IndexReplacement {
 
   /** One change installs all of {@code whole}, because an alias can move between them. */
   private static List<StateChange> installIndices(
-      ClusterState state, BackupRun.Restore run, List<StagedIndex> whole) {
+      ClusterState state,
+      BackupRun.Restore run,
+      List<StagedIndex> whole,
+      IndexValidator validator) {
     List<IndexMetadata> installed =
         whole.stream().map(staged -> unstageIndex(state, staged)).toList();
     Set<String> restoredAliasNames = listAliasNames(installed);
@@ -290,6 +294,10 @@ final class IndexReplacement {
                   inheritAliases(index, closed, restoredAliasNames),
                   replacement.closedAliases(),
                   closed.aliases())));
+      List<Alias> changedAliases = new ArrayList<>(closed.aliases().values());
+      changedAliases.removeAll(replacement.closedAliases().values());
+      RestoredFilters.checkAliases(
+          closed, changedAliases, List.of(index), trial.getState(), validator);
     }
     installed.forEach(index -> IndexCreation.validateNames(trial.getState(), index));
     return trial.getChanges();

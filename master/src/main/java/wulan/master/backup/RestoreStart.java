@@ -66,13 +66,18 @@ final class RestoreStart {
         .values()
         .forEach(closed -> result.applyChange(new StateChange.RemoveIndex(closed.uuid())));
     Set<String> aliasNames = IndexReplacement.listAliasNames(start.indices());
-    for (IndexMetadata stored :
+    List<IndexMetadata> restored =
         IndexCreation.changeRestoredSettings(
-            start.indices(), start.settingChanges(), context, validator)) {
+            start.indices(), start.settingChanges(), context, validator);
+    for (IndexMetadata stored : restored) {
       IndexMetadata closed = closedByRestored.get(stored.uuid());
       IndexCreation.addRestoredIndex(
           result,
           closed == null ? stored : IndexReplacement.inheritAliases(stored, closed, aliasNames));
+    }
+    for (IndexMetadata closed : closedByRestored.values()) {
+      RestoredFilters.checkAliases(
+          closed, closed.aliases().values(), restored, result.getState(), validator);
     }
     BackupRun.Restore run = start.run();
     if (closedByRestored.isEmpty()) {

@@ -186,7 +186,12 @@ public final class MetadataComponent implements MasterComponent {
 
   private List<StateChange> putMapping(ClusterState state, PutMappingRequest request) {
     List<IndexMetadata> indices = requireMetadata(state, request.indices());
-    List<MappingUpdate> updates = mergeMappings(indices, request);
+    List<MappingUpdate> updates =
+        mergeMappings(
+            indices,
+            indices.size() == 1
+                ? InheritedTypes.adaptRequest(state, indices.getFirst(), request)
+                : request);
     IdentityHashMap<MappingUpdate, Integer> useCounts = new IdentityHashMap<>();
     updates.forEach(update -> useCounts.merge(update, 1, Integer::sum));
     List<StateChange> changes = new ArrayList<>();

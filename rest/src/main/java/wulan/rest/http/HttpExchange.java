@@ -281,9 +281,7 @@ final class HttpExchange {
   }
 
   private RestHandler.Action addAuthorization(RestHandler.Action action) {
-    if (!authorizer.isRevocable()) {
-      return action;
-    } else if (requireNonNull(route).handler().isDiagnostic()) {
+    if (!authorizer.isRevocable() || requireNonNull(route).handler().isDiagnostic()) {
       authorizer.repeatChecks();
       return action;
     }

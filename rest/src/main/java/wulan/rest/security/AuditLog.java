@@ -23,12 +23,10 @@ public final class AuditLog implements RequestObserver {
       Set.of("/{index}", "/{index}/_delete_by_query", "/{index}/_update_by_query");
 
   private final Scheduler clock;
-  private final boolean secured;
   private final LogLimiter refusalLimiter = new LogLimiter();
 
-  public AuditLog(Scheduler clock, boolean secured) {
+  public AuditLog(Scheduler clock) {
     this.clock = clock;
-    this.secured = secured;
   }
 
   /**
@@ -68,8 +66,8 @@ public final class AuditLog implements RequestObserver {
             quoteText(Objects.requireNonNullElse(request.opaqueId(), "")));
   }
 
-  private String getCredentialName(Authorizer authorizer) {
-    return secured && authorizer == Authorizer.UNRESTRICTED
+  private static String getCredentialName(Authorizer authorizer) {
+    return authorizer instanceof CredentialGuard.AdminAuthorizer
         ? CredentialGuard.ADMIN_NAME
         : authorizer.getClientName();
   }

@@ -6,6 +6,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.Base64;
 import java.util.function.Supplier;
+import wulan.rest.http.Access;
 import wulan.rest.http.Authorizer;
 import wulan.rest.http.RequestGuard;
 import wulan.runtime.WulanException;
@@ -21,6 +22,19 @@ public record CredentialGuard(Supplier<String> adminSecretHash, ClusterView clus
   public static final String ADMIN_NAME = "admin";
 
   static final String WRONG_SECRET = "unknown name or wrong secret";
+
+  /** Permits everything, until the secret that the client has sent is replaced. */
+  record AdminAuthorizer(String admittedHash, Supplier<String> currentHash) implements Authorizer {
+    @Override
+    public void authorizeRequest(Access access, String indexExpression) {}
+
+    @Override
+    public void repeatChecks() {
+      if (!admittedHash.equals(currentHash.get())) {
+        throw createUnauthenticated(WRONG_SECRET);
+      }
+    }
+  }
 
   @Override
   public Authorizer admitRequest(HttpRequest request) {
@@ -40,10 +54,12 @@ public record CredentialGuard(Supplier<String> adminSecretHash, ClusterView clus
     String secret = nameAndSecret.length < 2 ? "" : nameAndSecret[1];
     if (!name.equals(ADMIN_NAME)) {
       return new CredentialAuthorizer(name, secret, clusterView);
-    } else if (!Secrets.matchesHash(secret, adminSecretHash.get())) {
+    }
+    String hash = adminSecretHash.get();
+    if (!Secrets.matchesHash(secret, hash)) {
       throw createUnauthenticated(WRONG_SECRET);
     }
-    return Authorizer.UNRESTRICTED;
+    return new AdminAuthorizer(hash, adminSecretHash);
   }
 
   static WulanException createUnauthenticated(String reason) {

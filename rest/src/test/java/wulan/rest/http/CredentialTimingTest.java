@@ -65,6 +65,7 @@ class CredentialTimingTest {
   private final long defaultRequestMemory = Limit.REQUEST_MEMORY.getValue();
   private final long defaultResponseMemory = Limit.RESPONSE_MEMORY.getValue();
   private final List<ChannelPromise> unfinishedWrites = new ArrayList<>();
+  private String adminSecret = SECRET;
   private boolean leased = true;
   private boolean recentlyLeased;
   private HttpServer server;
@@ -144,7 +145,7 @@ class CredentialTimingTest {
             memory,
             Runnable::run,
             ReadinessHandler.exemptProbe(
-                new CredentialGuard(() -> Secrets.hashSecret(SECRET), new ScriptedView())),
+                new CredentialGuard(() -> Secrets.hashSecret(adminSecret), new ScriptedView())),
             _ -> {},
             new ActiveRequests(ReadinessHandler.PATH),
             new RequestPacer(),
@@ -167,6 +168,17 @@ class CredentialTimingTest {
   void refusesACredentialThatIsDeletedBeforeTheBodyArrives() {
     EmbeddedChannel channel = openChannel(formatHeaders("PUT /listings/_doc", "site", 2));
     deleteCredential();
+
+    sendText(channel, "{}");
+
+    assertThat(readStatuses(channel)).containsExactly(401);
+    assertThat(startedActions).isEmpty();
+  }
+
+  @Test
+  void refusesAnAdminSecretThatIsReplacedBeforeTheBodyArrives() {
+    EmbeddedChannel channel = openChannel(formatHeaders("PUT /listings/_doc", "admin", 2));
+    adminSecret = "replacement";
 
     sendText(channel, "{}");
 
