@@ -175,6 +175,18 @@ class WitnessLossScenarioTest {
     assertWriteSucceeds();
   }
 
+  /** Rule 10. The first node of the returning zone makes the zones 3 and 1. */
+  @Test
+  void returningZoneDropsNoWitness() {
+    startZonedCluster("abc", "aaabbb");
+    stopZone("b");
+    fixture.simulation.runFor(Nanos.ofSeconds(15));
+    fixture.startNode(fixture.cluster.listDataNodes().getLast());
+    fixture.simulation.runFor(Nanos.ofSeconds(3));
+
+    assertThat(fixture.getWitnessGroup().members()).hasSize(4);
+  }
+
   /** Rule 17. */
   @Test
   void largerZoneServesWithoutASmallerOneThatHasMostMasters() {

@@ -114,7 +114,8 @@ public final class RestartRules {
     for (NodeInfo node : state.nodes().values()) {
       if (!node.online() || node.getId().equals(nodeId)) {
         continue;
-      } else if (node.shuttingDown() && stopsEarlier.test(node.getId())) {
+      }
+      if (node.shuttingDown() && stopsEarlier.test(node.getId())) {
         isWitnessLeaving |= node.dataNode();
       } else {
         remainingIds.add(node.getId());
