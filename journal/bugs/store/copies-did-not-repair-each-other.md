@@ -7,4 +7,5 @@
   `CommitLookup` reads a closed store without opening it, so the lifecycle of a copy has no new state.
 - **Rejected:** A replacement of the record inside its segment keeps `_seq_no` and ignores write blocks. But it races with patches and with the collection of values, and repairs one copy only.
 - **Cost:** A repaired document has a new `_seq_no`, so one `if_seq_no` of it can conflict. A damaged primary reads its damaged files every 30 s, and sends one request for each damaged document and source. An intact one checks a flag on each tick. Not measured. Format version 5 adds `FetchDocument`.
+- **Left:** No repair runs under a write block or, from another node, before the finalization. A closed copy cannot supply a write that only its log has as a patch.
 - **Tests:** `CorruptStoreTest.copiesWithDifferentCorruptDocumentsAreRepairedFromEachOther`, which replaces the test of the manual procedure, and the tests of `LostDocumentRetentionTest` whose names start with `repairs`.

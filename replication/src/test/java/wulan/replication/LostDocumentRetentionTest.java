@@ -8,6 +8,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.engineapi.store.ShardStore.Fault;
 import wulan.engineapi.store.StoredDocument;
 import wulan.replication.recovery.RecoveryMessages;
@@ -130,6 +131,33 @@ final class LostDocumentRetentionTest {
         .usingRecursiveComparison()
         .ignoringFields("seqNo", "elapsedMillis")
         .isEqualTo(original);
+  }
+
+  @Test
+  void repairsALostDocumentFromTheLogOfAClosedStore() {
+    fixture.finalizeUpgrade();
+    fixture.putDocument("unflushed", "1");
+    unassignReplica();
+    primary.getStore().markDocumentLost("unflushed");
+    assertThat(primary.getStore().listLostDocuments()).containsExactly("unflushed");
+
+    oldReplica.startNode();
+    fixture.runForMillis(10_000);
+
+    assertThat(primary.getStore().listLostDocuments()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Format version 4 has no request for a document of another node.",
+      withExceptions = AssertionError.class)
+  void repairsALostDocumentBeforeTheFinalization() {
+    fixture.refreshShard();
+    primary.getStore().markDocumentLost("lost");
+
+    fixture.runForMillis(60_000);
+
+    assertThat(primary.getStore().listLostDocuments()).isEmpty();
   }
 
   @Test

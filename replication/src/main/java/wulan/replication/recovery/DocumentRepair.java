@@ -5,6 +5,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.api.write.WriteResult;
@@ -12,6 +13,7 @@ import wulan.engineapi.store.Operation;
 import wulan.engineapi.store.ShardStore;
 import wulan.replication.ReplicationContext;
 import wulan.replication.group.ReplicationGroup;
+import wulan.replication.log.ShardLog;
 import wulan.replication.protocol.WriteResponse;
 import wulan.replication.recovery.RecoveryMessages.FetchDocument;
 import wulan.replication.recovery.RecoveryMessages.FetchedDocument;
@@ -58,8 +60,45 @@ public final class DocumentRepair {
     this.writes = writes;
   }
 
-  /** Serves {@code request} from this node's files, whatever the state of its copy. */
-  public static void fetchLocally(
+  /**
+   * Serves {@code request} from this node's files, whatever the state of its copy. A failed store
+   * has not committed its latest writes, so those come from {@code log}, unless they are patches.
+   */
+  public static void serveFetch(
+      ReplicationContext context,
+      @Nullable ShardLog log,
+      FetchDocument request,
+      Callback<FetchedDocument> reply) {
+    long seqNo = request.seqNo();
+    fetchFromStore(
+        context,
+        request,
+        reply.onResult(
+            stored -> {
+              if (stored.operation() != null
+                  || log == null
+                  || log.isDamaged()
+                  || seqNo < log.getFirstSeqNo()
+                  || seqNo > log.getDurableSeqNo()) {
+                reply.onSuccess(stored);
+                return;
+              }
+              context.copyExecutor.submitTask(
+                  log.prepareRead(seqNo, seqNo),
+                  Callback.createCallback(
+                      entries -> {
+                        Operation logged = entries.getFirst().operation();
+                        boolean isWhole =
+                            logged.id().equals(request.id())
+                                && !logged.isDelete()
+                                && !logged.isPatch();
+                        reply.onSuccess(isWhole ? new FetchedDocument(logged) : stored);
+                      },
+                      _ -> reply.onSuccess(stored)));
+            }));
+  }
+
+  private static void fetchFromStore(
       ReplicationContext context, FetchDocument request, Callback<FetchedDocument> reply) {
     context.copyExecutor.submitTask(
         StoreFailures.classifyFailures(
@@ -148,7 +187,7 @@ public final class DocumentRepair {
                 fetchDocument(request, sourceIndex);
               });
       if (source.equals(context.identity)) {
-        fetchLocally(context, request, callback);
+        fetchFromStore(context, request, callback);
       } else {
         context.recoveryLane.rpc().callNode(source.address(), request, TIMEOUT_NANOS, callback);
       }
@@ -171,6 +210,7 @@ public final class DocumentRepair {
                       group.shardId,
                       original.id(),
                       source.id());
+                  store.losses.resetRepairDelay();
                   repairNextDocument();
                 } else {
                   onConflict.run();

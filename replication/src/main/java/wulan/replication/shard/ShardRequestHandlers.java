@@ -96,7 +96,10 @@ public final class ShardRequestHandlers {
         });
     rpc.registerHandler(
         RecoveryMessages.FetchDocument.class,
-        (_, request, reply) -> DocumentRepair.fetchLocally(context, request, reply));
+        (_, request, reply) -> {
+          LocalCopy copy = copies.findCopy(request.shardId());
+          DocumentRepair.serveFetch(context, copy == null ? null : copy.log, request, reply);
+        });
   }
 
   private void handleStreamMessage(NodeIdentity sender, StreamMessage message) {

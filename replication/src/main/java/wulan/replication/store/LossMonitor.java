@@ -151,6 +151,13 @@ public final class LossMonitor {
         callback.onResult(_ -> verifyNextFile(names, callback)));
   }
 
+  /** Records that a damaged document was written again, so that a repair can succeed soon. */
+  public void resetRepairDelay() {
+    if (nextRepairNanos != Long.MAX_VALUE) {
+      nextRepairNanos = context.scheduler.getNanos() + CHECK_INTERVAL_NANOS;
+    }
+  }
+
   /** An export rewrites damaged files, and records no document as lost. */
   private void startRepair() {
     if (context.scheduler.getNanos() < nextRepairNanos) {
