@@ -27,6 +27,7 @@ import wulan.engineapi.store.ShardStore;
 import wulan.runtime.Nanos;
 
 /** The record or the large value of one live document of a shard's last copy cannot be read. */
+@SuppressWarnings("NonAtomicVolatileUpdate") // Only the thread of the test advances the clock.
 class UnreadableLastCopyTest {
   private static final String INTACT_SOURCE = "{\"price\":1}";
   private static final String DAMAGED_SOURCE =
