@@ -51,7 +51,8 @@ class OutOfMemoryHookTest {
       System.out.println("later: " + guard.runTask(_ -> {}, () -> new byte[1 << 20].length));
     }
 
-    @SuppressWarnings("JdkObsolete") // A linked list allocates no large array.
+    // The linked list only keeps its elements, and allocates no large array.
+    @SuppressWarnings({"JdkObsolete", "ModifiedButNotUsed"})
     private static int allocateMemory(Allocation allocation) {
       switch (allocation) {
         case LARGE_ARRAY, LARGE_ARRAY_OUTSIDE_A_TASK -> {
