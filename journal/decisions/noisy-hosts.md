@@ -75,3 +75,5 @@ Real processes were stopped with SIGSTOP: three masters and 18 data nodes on nin
 - Pings, probes and relayed messages are now about 45 messages for each node and second in the noise runs, against 68 for leases.
 - After the rehearsal's power loss, nodes joined 22 to 42 s after the election, and the promotions trailed the joins by up to 20 s. The master promotes a copy once both nodes have reported it, so I attribute that time to the nodes' start, without a profile.
 - Calls to a paused node that are reported as lost did not fail a request in any of these runs. They can while no master is known, because a search then tries each copy only twice.
+- **A silent host cannot meet the target of 1.2 s.** For 1.5 s, every other node observes the same as in a pause, and a write that ends earlier has left the paused copies out. So its writes wait for 1.5 s and a failover, unless pauses cost copies.
+- A silent slow node could be removed after 1.7 s instead of 2.5 s. That was not built: such a node pauses often, and each removal leaves a shard with one copy.
