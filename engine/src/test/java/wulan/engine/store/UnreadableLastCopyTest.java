@@ -63,9 +63,9 @@ class UnreadableLastCopyTest {
   void recordsItAsLostForAFileCopyAndRetainsItsBytes(String prefix) throws IOException {
     String name = failReads(prefix);
     assertThat(store.listDamagedDocuments()).isEqualTo(Map.of("damaged", 0L));
-    directory.nanos += Nanos.ofSeconds(29);
+    directory.nanos = Nanos.ofSeconds(29);
     assertThatThrownBy(store::pinLastCommit).isInstanceOf(ReadFailedException.class);
-    directory.nanos += Nanos.ofSeconds(1);
+    directory.nanos = Nanos.ofSeconds(30);
 
     try (ShardStore.PinnedCommit commit = store.pinLastCommit()) {
       assertThat(commit.listFiles()).noneMatch(file -> file.name().equals(name));
@@ -93,7 +93,7 @@ class UnreadableLastCopyTest {
   @Test
   void recordsNothingWhileAnotherCopyIsInSync() throws IOException {
     failReads("segment");
-    directory.nanos += Nanos.ofSeconds(60);
+    directory.nanos = Nanos.ofSeconds(60);
     store.setSoleCopy(false);
 
     assertThatThrownBy(store::pinLastCommit).isInstanceOf(ReadFailedException.class);
@@ -105,7 +105,7 @@ class UnreadableLastCopyTest {
   void recordsNothingWhileAWholeFileIsUnreadable() throws IOException {
     String failingName = failReads("values");
     directory.isUnreadable = (name, _) -> name.equals(failingName);
-    directory.nanos += Nanos.ofSeconds(60);
+    directory.nanos = Nanos.ofSeconds(60);
 
     assertThatThrownBy(store::pinLastCommit).isInstanceOf(ReadFailedException.class);
 
