@@ -6,8 +6,8 @@ The source is an index of the server at WULAN_MIGRATION_SOURCE_URL, or else of t
 import os
 import re
 import subprocess
-from collections.abc import Iterator
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 from threading import Thread
@@ -208,27 +208,86 @@ def test_later_feed_gets_an_index_that_accepts_its_versions() -> None:
     assert CLIENT.count(index="migration-feed")["count"] == 3
 
 
-def test_comparison_retries_unavailable_requests() -> None:
-    copy_index()
-    failing_paths = {f"/{SOURCE_INDEX}/_mget", "/_search/scroll"}
+@contextmanager
+def start_source_proxy(get_status: Callable[[str], int]) -> Iterator[str]:
+    """Yields a URL of the source whose responses have the status `get_status(path)`."""
 
-    class FailingProxy(BaseHTTPRequestHandler):
-        def do_POST(self) -> None:
-            body = self.rfile.read(int(self.headers["Content-Length"]))
-            request = Request(SOURCE_URL + self.path, body, {"Content-Type": "application/json"})
-            with urlopen(request) as response:
-                content = response.read()
-            self.send_response(503 if self.path in failing_paths else 200)
-            failing_paths.discard(self.path)
+    class SourceProxy(BaseHTTPRequestHandler):
+        def forward_request(self) -> None:
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            status, content = get_status(self.path), b"{}"
+            # A request can be executed although its response is a 503.
+            if status != 403:
+                headers = {"Content-Type": "application/json"}
+                request = Request(SOURCE_URL + self.path, body, headers, method=self.command)
+                with urlopen(request) as response:
+                    content = response.read()
+            self.send_response(status)
             self.end_headers()
             self.wfile.write(content)
 
-    with HTTPServer(("127.0.0.1", 0), FailingProxy) as proxy:
-        Thread(target=proxy.serve_forever, daemon=True).start()
-        result = run_step(4, f"http://127.0.0.1:{proxy.server_port}/{SOURCE_INDEX}")
-        proxy.shutdown()
+        do_GET = do_POST = forward_request
 
-    assert (result, failing_paths) == ((0, []), set())
+    with HTTPServer(("127.0.0.1", 0), SourceProxy) as proxy:
+        Thread(target=proxy.serve_forever, daemon=True).start()
+        try:
+            yield f"http://127.0.0.1:{proxy.server_port}/{SOURCE_INDEX}"
+        finally:
+            proxy.shutdown()
+
+
+def test_comparison_retries_unavailable_requests() -> None:
+    copy_index()
+    failing_paths = {f"/{SOURCE_INDEX}/_refresh", f"/{SOURCE_INDEX}/_mget", "/_search/scroll"}
+
+    def fail_once(path: str) -> int:
+        status = 503 if path in failing_paths else 200
+        failing_paths.discard(path)
+        return status
+
+    with start_source_proxy(fail_once) as source:
+        assert (run_step(4, source), failing_paths) == ((0, []), set())
+
+
+def create_unrefreshed_differences(source_interval: str) -> None:
+    copy_index()
+    SOURCE_CLIENT.indices.put_settings(
+        index=SOURCE_INDEX, body={"refresh_interval": source_interval}
+    )
+    CLIENT.indices.put_settings(index=ALIAS, body={"refresh_interval": "-1"})
+    SOURCE_CLIENT.index(index=SOURCE_INDEX, id="new", body=SOURCE)
+    send_event(ALIAS, "sold", "shop", 0, SOURCE)
+
+
+def refuse_refresh(path: str) -> int:
+    return 403 if path.endswith("/_refresh") else 200
+
+
+def test_comparison_finds_unrefreshed_documents() -> None:
+    create_unrefreshed_differences("-1")
+
+    assert run_step(4) == (1, ['"new"', '"sold"'])
+
+
+def test_reader_waits_for_the_periodic_refresh() -> None:
+    create_unrefreshed_differences("3s")
+
+    with start_source_proxy(refuse_refresh) as source:
+        assert run_step(4, source) == (1, ['"new"', '"sold"'])
+
+
+def test_reader_compares_an_index_with_the_default_refresh_interval() -> None:
+    copy_index()
+
+    with start_source_proxy(refuse_refresh) as source:
+        assert run_step(4, source) == (0, [])
+
+
+def test_comparison_is_incomplete_if_nothing_refreshes_the_source() -> None:
+    create_unrefreshed_differences("-1")
+
+    with start_source_proxy(refuse_refresh) as source:
+        assert run_step(4, source) == (2, [])
 
 
 def test_incomplete_comparison_has_its_own_exit_status() -> None:

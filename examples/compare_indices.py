@@ -3,10 +3,12 @@
 
 The exit status is 0 if none differs, 1 if any does, and 2 if the comparison is incomplete.
 Each URL names an index, and can have a NAME:SECRET@ part. SSL_CERT_FILE names a private CA.
+Each index is refreshed first. A credential that may not do that waits for two refresh intervals.
 """
 
 import argparse
 import json
+import re
 import sys
 import time
 from base64 import b64encode
@@ -26,6 +28,7 @@ TIMEOUT_SECONDS = 120
 ATTEMPT_COUNT = 3
 RETRY_DELAY_SECONDS = 1
 BACKOFF_SECONDS = (0.5, 1, 2, 4, 8, 15, 30)
+UNIT_SECONDS = {"nanos": 1e-9, "micros": 1e-6, "ms": 1e-3, "s": 1, "m": 60, "h": 3600, "d": 86400}
 
 DocumentKey = dict[str, str]
 JsonObject = dict[str, Any]
@@ -38,6 +41,10 @@ class TransientError(Exception):
 
 class FatalError(Exception):
     """A failure that ends the comparison."""
+
+
+class ForbiddenError(FatalError):
+    """A request that the credential's role does not allow."""
 
 
 @dataclass(frozen=True)
@@ -63,8 +70,10 @@ def encode_json(value: object) -> str:
     return json.dumps(value)
 
 
-def send_request(index_url: str, path: str, *body_lines: object) -> JsonObject:
-    """Sends a POST to the index's server. `path` can contain `{index}`."""
+def send_request(
+    index_url: str, path: str, *body_lines: object, method: str = "POST"
+) -> JsonObject:
+    """Sends a request to the index's server. `path` can contain `{index}`."""
     url = urlsplit(index_url)
     credential, _, host = url.netloc.rpartition("@")
     headers = {"Content-Type": "application/json"}
@@ -72,11 +81,14 @@ def send_request(index_url: str, path: str, *body_lines: object) -> JsonObject:
         headers["Authorization"] = "Basic " + b64encode(unquote(credential).encode()).decode()
     target = f"{url.scheme}://{host}{path.format(index=url.path.strip('/'))}"
     body = "".join(encode_json(line) + "\n" for line in body_lines).encode()
+    request = Request(target, body or None, headers, method=method)
     try:
-        with urlopen(Request(target, body, headers), timeout=TIMEOUT_SECONDS) as response:
+        with urlopen(request, timeout=TIMEOUT_SECONDS) as response:
             return dict(json.load(response, parse_int=parse_number, parse_float=parse_number))
     except HTTPError as error:
         message = f"{target} returned {error.code}: {error.read(500).decode(errors='replace')}"
+        if error.code == 403:
+            raise ForbiddenError(message) from error
         # A scroll is a 404 once its node has failed.
         is_transient = error.code in (408, 429) or error.code >= 500 or path == "/_search/scroll"
         raise (TransientError if is_transient else FatalError)(message) from error
@@ -102,6 +114,37 @@ def parse_slice(text: str) -> dict[str, int]:
     if not 0 <= slice_id < slice_count or slice_count < 2:
         raise argparse.ArgumentTypeError("expected ID/COUNT, with 0 <= ID < COUNT and COUNT >= 2")
     return {"id": slice_id, "max": slice_count}
+
+
+def fetch_refresh_interval_seconds(index_url: str) -> float:
+    """Returns the longest refresh interval of the indices that `index_url` names."""
+    path = "/{index}/_settings?include_defaults=true&flat_settings=true"
+    intervals = []
+    for name, index in send_request(index_url, path, method="GET").items():
+        text = (index["defaults"] | index["settings"])["index.refresh_interval"]
+        match = re.fullmatch(r"([\d.]+)([a-z]*)", text.strip().lower())
+        if not match:
+            raise FatalError(
+                f"the credential may not refresh index {name}, whose refresh_interval is {text};"
+                " allow it to refresh, or set an interval"
+            )
+        intervals.append(float(match[1]) * UNIT_SECONDS.get(match[2], 1))
+    return max(intervals, default=0)
+
+
+def refresh_index(index_url: str) -> None:
+    """Returns when a scroll sees every earlier write."""
+    try:
+        shards = send_request(index_url, "/{index}/_refresh")["_shards"]
+    except ForbiddenError:
+        # The second interval is the time for the periodic refresh itself.
+        delay_seconds = 2 * fetch_refresh_interval_seconds(index_url)
+        if delay_seconds:
+            print(f"waiting {delay_seconds:g} s for a periodic refresh", file=sys.stderr)
+            time.sleep(delay_seconds)
+        return
+    if shards["failed"].value:
+        raise TransientError(f"the refresh of {urlsplit(index_url).path} failed on a shard")
 
 
 def scroll_keys(index_url: str, part: dict[str, int] | None) -> Iterator[list[DocumentKey]]:
@@ -256,6 +299,7 @@ def main() -> int:
     )
     try:
         for index_url in index_urls:
+            call_with_retries(partial(refresh_index, index_url))
             # A failed request of a scroll can have consumed a page, so the scroll starts again.
             call_with_retries(partial(comparison.compare_slice, index_url, arguments.slice))
     except FatalError as error:
