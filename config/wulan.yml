@@ -12,3 +12,5 @@ masters:
   - master-1.search.example.com:9700
   - master-2.search.example.com:9700
 security-dir: /etc/wulan/security
+# The shared directory of fs snapshot repositories. Adding it later takes a restart of every node.
+repository-path: /mnt/backups

@@ -76,6 +76,28 @@ class InstallationCommandsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"installation", "migration", "feeds", "snapshots", "security"})
+  void documentedCertificateCoversEveryHostOfTheGuide(String page) throws IOException {
+    List<String> certifiedHosts =
+        List.of(findText("docs/guide/security.md", "--hosts '(.*?)'").split(","));
+
+    List<String> hosts =
+        Pattern.compile("(?:https://(?:\\w+:SECRET@)?|--http |--host )([\\w.-]+)")
+            .matcher(Files.readString(HOME.resolve("docs/guide/" + page + ".md")))
+            .results()
+            .map(result -> result.group(1))
+            .filter(host -> !host.equals("opensearch"))
+            .toList();
+
+    assertThat(hosts)
+        .isNotEmpty()
+        .allMatch(
+            host ->
+                certifiedHosts.contains(host)
+                    || certifiedHosts.contains(host.replaceFirst("^[^.]+", "*")));
+  }
+
   @Test
   void startScriptPassesEveryLineOfTheJavaOptions(@TempDir Path directory) throws Exception {
     for (String file : List.of("bin/wulan", "bin/find-jdk", "config/jvm.options")) {

@@ -447,13 +447,14 @@ class SnapshotApiTest {
 
   @Test
   void backsUpAndRestoresAsTheManualSays() throws IOException {
-    createListings("listings", 2);
+    createListings("listings-1", 2);
+    cluster.sendOk("PUT", "/listings-1/_alias/listings", null);
 
     List<JsonNode> responses = ManualRequests.sendRequests(cluster, "guide/snapshots.md");
     cluster.sendExpecting(200, "DELETE", "/_plugins/_sm/policies/hourly", null);
 
     assertThat(responses.get(1).at("/snapshot/state").asText()).isEqualTo("SUCCESS");
-    assertThat(readListings(cluster, "listings-monday"))
+    assertThat(readListings(cluster, "listings-1-monday"))
         .isEqualTo(readListings(cluster, "listings"));
   }
 
