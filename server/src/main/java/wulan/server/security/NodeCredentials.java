@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Executor;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.transport.ChannelSecurity;
@@ -34,12 +35,15 @@ public final class NodeCredentials implements ChannelSecurity {
   private final Executor handshakeExecutor = HandshakeExecutors.createExecutor("node-tls");
   private volatile Contents contents;
 
-  /** The text of the files at the last attempt to load them, so that a failure is logged once. */
-  private List<String> attemptedTexts;
+  /** The text of the files that {@code contents} was loaded from. */
+  private List<String> loadedTexts;
+
+  /** The failure of the last call of {@link #reloadIfChanged}, so that it is logged once. */
+  private @Nullable String lastFailure;
 
   public NodeCredentials(SecurityDirectory directory) throws IOException {
     this.directory = directory;
-    attemptedTexts = directory.readTexts();
+    loadedTexts = directory.readTexts();
     contents = loadContents();
   }
 
@@ -62,28 +66,35 @@ public final class NodeCredentials implements ChannelSecurity {
   }
 
   /**
-   * Adopts changed files if they are usable together, which a half-finished copy is not. Blocks.
+   * Adopts changed files if they are usable together, which a half-finished copy is not. The next
+   * call retries a failure, because it can depend on a read or on the time. Blocks.
    */
   public synchronized void reloadIfChanged() {
     try {
       List<String> texts = directory.readTexts();
-      if (texts.equals(attemptedTexts)) {
-        return;
+      if (!texts.equals(loadedTexts)) {
+        adoptFiles(texts);
       }
-      attemptedTexts = texts;
-      Contents loaded = loadContents();
-      checkHandshake(loaded);
-      // A file that has changed during the load is loaded at the next call.
-      if (directory.readTexts().equals(texts)) {
-        contents = loaded;
-        LOG.info(
-            "reloaded {}; the node certificate expires at {}", directory.path(), loaded.expiry());
-      }
+      lastFailure = null;
     } catch (IOException | IllegalArgumentException exception) {
-      LOG.warn(
-          "keeping the earlier certificates, because {} cannot be loaded: {}",
-          directory.path(),
-          exception.toString());
+      if (!exception.toString().equals(lastFailure)) {
+        lastFailure = exception.toString();
+        LOG.warn(
+            "keeping the earlier certificates, because {} cannot be loaded: {}",
+            directory.path(),
+            lastFailure);
+      }
+    }
+  }
+
+  private void adoptFiles(List<String> texts) throws IOException {
+    Contents loaded = loadContents();
+    checkHandshake(loaded);
+    // A file that has changed during the load is loaded at the next call.
+    if (directory.readTexts().equals(texts)) {
+      contents = loaded;
+      loadedTexts = texts;
+      LOG.info("reloaded {}; the node certificate expires at {}", directory.path(), loaded.expiry());
     }
   }
 

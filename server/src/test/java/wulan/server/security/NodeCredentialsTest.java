@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.io.OutputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,6 +68,27 @@ class NodeCredentialsTest {
       assertThat(reloadExpiry()).as(name).isEqualTo(firstExpiry);
     }
     assertThat(credentials.getAdminSecretHash()).isEqualTo(hash);
+  }
+
+  @Test
+  void retriesUnchangedFilesAfterATransientFailure() throws Exception {
+    authority.createFiles(List.of("127.0.0.1"), Duration.ofDays(90));
+    copyFiles(authority, "node.pem", "node-key.pem");
+    // With a named pipe, the first read of the file succeeds, and the second finds no file.
+    Path file = installedDirectory.resolve("admin.sha256");
+    byte[] content = Files.readAllBytes(file);
+    Files.delete(file);
+    assertThat(new ProcessBuilder("mkfifo", file.toString()).start().waitFor()).isZero();
+    CompletableFuture<Instant> failedReload = CompletableFuture.supplyAsync(this::reloadExpiry);
+    try (OutputStream pipe = Files.newOutputStream(file)) {
+      Files.delete(file);
+      pipe.write(content);
+    }
+    assertThat(failedReload.join()).isEqualTo(firstExpiry);
+
+    Files.write(file, content);
+
+    assertThat(reloadExpiry()).isAfter(firstExpiry);
   }
 
   @Test
