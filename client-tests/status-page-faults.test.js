@@ -90,6 +90,8 @@ test("is red and says so without a master", async () => {
 
   await waitForText("#health", "red, no master");
   await waitForText("#warnings", "No failover is possible: no master");
+  await waitForText("#warnings", /These masters .*master-0, master-1\. Start them/);
+  assert.doesNotMatch(await page.locator("#warnings").innerText(), /their copies/);
   assert.equal(await page.title(), "Wulan Search: red, no master");
 });
 

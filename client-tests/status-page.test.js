@@ -156,7 +156,10 @@ test("counts the failed items of bulk requests to a blocked index", async () => 
   });
   await page.goto(`${CLUSTER_URL}/_ui`);
   let shown = false;
-  const waiting = waitForText("#write-figures", /\d+ failures\/s/).finally(() => (shown = true));
+  const waiting = waitForText(
+    "#write-figures",
+    /[1-9]\d* requests\/s.*\d+ failed items\/s/,
+  ).finally(() => (shown = true));
   while (!shown) {
     const { body } = await client.bulk({ index: "status-blocked", body: [{ index: {} }, {}] });
     assert.equal(body.items[0].index?.status, 403);
@@ -190,34 +193,94 @@ test("shows the whole description of a shard in a narrow window", async () => {
   }
 });
 
+/**
+ * Returns the labels that the map draws for indices with `names`.
+ * @param {string[]} names
+ * @param {number} shardCount
+ */
+async function drawLabels(names, shardCount) {
+  const cluster = createLargeCluster();
+  cluster.shardMap.indices = names.map((name) => ({
+    name,
+    states: Array(shardCount).fill("S"),
+    nodes: Array(shardCount).fill([0]),
+  }));
+  await page.addInitScript(() => {
+    const { prototype } = globalThis.CanvasRenderingContext2D;
+    const { fillText } = prototype;
+    prototype.fillText = function (text, x, y) {
+      this.canvas.setAttribute(`data-label-${x}-${y}`, text);
+      fillText.call(this, text, x, y);
+    };
+  });
+  await openSyntheticCluster(cluster);
+  return page.locator("#shard-map").evaluate((canvas) => Object.values(canvas.dataset));
+}
+
 for (const shardCount of [1, 100]) {
   test(`gives distinct labels to long names of indices with ${shardCount} shards`, async () => {
-    const cluster = createLargeCluster();
     const names = ["bali-cars", "java-cars", "java-cats"].map(
       (middle) => `marketplace-listings-production-${middle}-second-generation-2027`,
     );
-    cluster.shardMap.indices = names.map((name) => ({
-      name,
-      states: Array(shardCount).fill("S"),
-      nodes: Array(shardCount).fill([0]),
-    }));
-    await page.addInitScript(() => {
-      const { prototype } = globalThis.CanvasRenderingContext2D;
-      const { fillText } = prototype;
-      prototype.fillText = function (text, x, y) {
-        this.canvas.setAttribute(`data-label-${y}`, text);
-        fillText.call(this, text, x, y);
-      };
-    });
-    await openSyntheticCluster(cluster);
-
-    const labels = await page
-      .locator("#shard-map")
-      .evaluate((canvas) => Object.values(canvas.dataset));
+    const labels = await drawLabels(names, shardCount);
     assert.equal(new Set(labels).size, names.length, labels.join());
     if (shardCount === 1) assert.deepEqual(labels, names);
   });
 }
+
+for (const width of [1280, 390]) {
+  test(`gives distinct labels to names that differ in three parts, at ${width} px`, async () => {
+    const names = ["sepeda", "kamera", "mobil", "motor", "rumah"].flatMap((category) =>
+      ["bali", "bandung", "jakarta", "surabaya", "yogyakarta"].flatMap((city) =>
+        [1, 2, 3, 4].map((month) => `listings-${category}-${city}-2027.0${month}-v1`),
+      ),
+    );
+    await page.setViewportSize({ width, height: 900 });
+    const labels = await drawLabels(names, 24);
+    assert.equal(new Set(labels).size, names.length, labels.join());
+    if (width === 1280) assert.deepEqual(labels, names);
+  });
+}
+
+test("plots a request of over 10 s at its duration, and counts a rare request", async () => {
+  let scrapeCount = 0;
+  await page.route("**/_metrics", (route) => {
+    scrapeCount++;
+    const labels = `method="POST",route="/_bulk",status="200"`;
+    const body = [
+      `bucket{${labels},le="10.0"} 0`,
+      `bucket{${labels},le="+Inf"} ${scrapeCount}`,
+      `sum{${labels}} ${45 * scrapeCount}`,
+    ].map((series) => `wulan_http_request_duration_seconds_${series}\n`);
+    return route.fulfill({ body: body.join("") });
+  });
+  await page.goto(`${CLUSTER_URL}/_ui`);
+
+  await waitForText("#write-figures", "p99 45000 ms1 requests/s");
+});
+
+test("closes an explanation, keeps the filter usable and breaks no word on a phone", async () => {
+  const cluster = createLargeCluster();
+  cluster.shardMap.indices[0].states[0] = "UU";
+  await page.setViewportSize({ width: 390, height: 700 });
+  await openSyntheticCluster(cluster);
+  await page.locator("#shard-map").click({ position: { x: 142, y: 4 } });
+  await waitForText("#shard-explanation", "listings-000[0] primary");
+
+  await page.locator("#index-filter").click();
+  await page.getByRole("button", { name: "Close" }).click();
+
+  await page.locator("#shard-explanation li").waitFor({ state: "detached" });
+  const lineCount = await page
+    .locator("#recoveries td")
+    .first()
+    .evaluate((cell) => {
+      const range = cell.ownerDocument.createRange();
+      range.selectNodeContents(cell);
+      return range.getClientRects().length;
+    });
+  assert.equal(lineCount, 1);
+});
 
 test("ends the selection of a node that is forgotten", async () => {
   const cluster = createLargeCluster();

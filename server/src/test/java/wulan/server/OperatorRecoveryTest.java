@@ -167,6 +167,8 @@ class OperatorRecoveryTest {
     TestCluster.waitUntil(() -> fetchHealth("", 0).has("retained_files"));
     assertThat(fetchHealth("", 0).at("/retained_files/0/reason").asText())
         .contains("[node-2]", "accept-data-loss --index listings --shard 0 --node node-1");
+    assertThat(cluster.sendOk("GET", "/_ui/status", null).path("warnings").toString())
+        .contains("[node-2]", "accept-data-loss --index listings --shard 0 --node node-1");
     assertThat(
             cluster.sendOk("GET", "/_cluster/allocation/explain", null).findValuesAsText("decider"))
         .contains("retained_files");

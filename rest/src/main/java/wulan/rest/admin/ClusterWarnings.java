@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import wulan.master.shard.ShardDescriptions;
 import wulan.runtime.NodeId;
+import wulan.runtime.ShardId;
 import wulan.snapshot.service.SnapshotSchedules;
 import wulan.state.ClusterState;
 import wulan.state.UpgradeBlockers;
@@ -25,6 +27,9 @@ import wulan.state.node.NodeInfo;
 public final class ClusterWarnings {
   /** A shard whose copies on {@code nodeNames} have a lost or corrupt document. */
   public record DamagedShard(String index, int number, List<String> nodeNames) {}
+
+  /** A shard with retained files. {@code reason} names the nodes and the operator's commands. */
+  public record RetainingShard(String index, int number, String reason) {}
 
   /** The threshold of the alert WulanDiskFull in deploy/prometheus/alerts.yml. */
   private static final double MIN_FREE_DISK_SHARE = 0.1;
@@ -89,6 +94,26 @@ public final class ClusterWarnings {
           shards.add(
               new DamagedShard(
                   index.metadata().name(), number, nodes.stream().map(NodeInfo::name).toList()));
+        }
+      }
+    }
+    return shards;
+  }
+
+  /** Returns the first {@code maxCount} shards whose retained files await an operator. */
+  public static List<RetainingShard> listRetainingShards(
+      ClusterState state, Collection<IndexState> indices, int maxCount) {
+    List<RetainingShard> shards = new ArrayList<>();
+    for (IndexState index : indices) {
+      for (int number = 0; number < index.shards().size() && shards.size() < maxCount; number++) {
+        if (index.shards().get(number).retainedFiles().isEmpty()) {
+          continue;
+        }
+        String reason =
+            ShardDescriptions.explainRetainedFiles(
+                state, new ShardId(index.metadata().uuid(), number));
+        if (reason != null) {
+          shards.add(new RetainingShard(index.metadata().name(), number, reason));
         }
       }
     }

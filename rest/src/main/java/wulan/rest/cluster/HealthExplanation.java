@@ -9,7 +9,6 @@ import wulan.rest.admin.CopyView;
 import wulan.rest.admin.FinalizationGuard;
 import wulan.rest.admin.Health;
 import wulan.rest.admin.Nodes;
-import wulan.runtime.ShardId;
 import wulan.state.ClusterState;
 import wulan.state.UpgradeBlockers;
 import wulan.state.index.IndexState;
@@ -79,22 +78,12 @@ record HealthExplanation(AdminContext context, ClusterState state, List<IndexSta
   }
 
   private void renderRetainedFiles(ObjectNode json) {
-    for (IndexState index : indices) {
-      for (int number = 0; number < index.shards().size(); number++) {
-        if (index.shards().get(number).retainedFiles().isEmpty()) {
-          continue;
-        }
-        String reason =
-            ShardDescriptions.explainRetainedFiles(
-                state, new ShardId(index.metadata().uuid(), number));
-        if (reason != null && json.path("retained_files").size() < MAX_EXPLAINED_SHARDS) {
-          json.withArrayProperty("retained_files")
-              .addObject()
-              .put("index", index.metadata().name())
-              .put("shard", number)
-              .put("reason", reason);
-        }
-      }
+    for (var shard : ClusterWarnings.listRetainingShards(state, indices, MAX_EXPLAINED_SHARDS)) {
+      json.withArrayProperty("retained_files")
+          .addObject()
+          .put("index", shard.index())
+          .put("shard", shard.number())
+          .put("reason", shard.reason());
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wulan.replication.protocol.CopyStatsRequest;
 import wulan.rest.admin.AdminContext;
+import wulan.rest.admin.Health;
 import wulan.rest.admin.NodeStats;
 import wulan.rest.admin.Nodes;
 import wulan.rest.http.RestResponse;
@@ -54,6 +55,10 @@ final class StatusCollector {
   private final SharedResult<byte[]> statuses;
   private final SharedResult<Map<NodeId, NodeStats>> nodeStats;
   private @Nullable ShardMap latestShardMap;
+
+  /** Whether this node held the state lease when it last read the state for a shard map. */
+  private boolean shardMapConfirmed;
+
   private Map<NodeId, NodeStats> latestNodeStats = Map.of();
 
   StatusCollector(AdminContext context) {
@@ -85,6 +90,7 @@ final class StatusCollector {
   }
 
   private void loadShardMap(Callback<ShardMap> callback) {
+    shardMapConfirmed = context.hasStateLease();
     ClusterState state = context.clusterView().getState();
     if (latestShardMap != null && latestShardMap.state().version() == state.version()) {
       callback.onSuccess(latestShardMap);
@@ -112,15 +118,16 @@ final class StatusCollector {
     shardMaps.fetchResult(
         callback.onResult(
             map -> {
+              boolean confirmed = shardMapConfirmed;
               List<NodeInfo> nodes =
                   map.state().nodes().values().stream().filter(NodeInfo::online).toList();
               pollNodes(
-                  nodes, new VersionQuery(), versions -> pollRecoveries(map, versions, callback));
+                  nodes, new VersionQuery(), versions -> pollRecoveries(map, confirmed, versions, callback));
             }));
   }
 
   private void pollRecoveries(
-      ShardMap map, Map<NodeId, AppliedVersion> versions, Callback<byte[]> callback) {
+      ShardMap map, boolean confirmed, Map<NodeId, AppliedVersion> versions, Callback<byte[]> callback) {
     List<ShardMap.Recovery> recoveries = map.recoveries();
     pollNodes(
         recoveries.stream()
@@ -142,10 +149,10 @@ final class StatusCollector {
                   map,
                   context.runtime().getIdentity().id(),
                   context.hasMaster(),
-                  context.hasMaster() && context.hasStateLease()
-                      ? null
-                      : context.describeIsolation(),
-                  context.qualifyClusterHealth(map.state(), map.health()),
+                  describeIsolation(confirmed),
+                  context.qualifyClusterHealth(
+                      map.state(),
+                      confirmed ? map.health() : map.health().addHealth(Health.UNAVAILABLE)),
                   context.findWriteStalls(map.state(), map.state().indices().values()),
                   versions,
                   copyStats,
@@ -153,6 +160,14 @@ final class StatusCollector {
                   context.getScheduler().getWallMillis());
           executor.submitTask(() -> Json.toBytes(report.renderJson()), callback);
         });
+  }
+
+  /** A map can be seconds old, and so can predate the node's join or the end of its isolation. */
+  private @Nullable String describeIsolation(boolean confirmed) {
+    if (!context.hasMaster() || !context.hasStateLease()) {
+      return context.describeIsolation();
+    }
+    return confirmed ? null : "it had no confirmed cluster state when this report began";
   }
 
   /** Passes on the responses of those {@code nodes} that answer in time. */

@@ -6,10 +6,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wulan.replication.protocol.CopyStats;
 import wulan.replication.protocol.CopyStatsResponse;
 import wulan.rest.admin.ClusterWarnings;
+import wulan.rest.admin.FinalizationGuard;
 import wulan.rest.admin.Health;
 import wulan.rest.admin.NodeStats;
 import wulan.rest.admin.Nodes;
@@ -92,11 +94,24 @@ record StatusReport(
     addWarning(
         warnings,
         "These nodes did not respond within 1 s, so requests that need their copies wait or fail: %s.",
-        unresponsiveNodes.stream().map(NodeInfo::name).toList());
+        unresponsiveNodes.stream().filter(NodeInfo::dataNode).map(NodeInfo::name).toList());
+    addMasterWarnings(warnings, unresponsiveNodes);
+    for (var shard :
+        ClusterWarnings.listRetainingShards(
+            state, state.indices().values(), MAX_LISTED_NAME_COUNT)) {
+      warnings.add(
+          "%s[%d] awaits an operator: %s.".formatted(shard.index(), shard.number(), shard.reason()));
+    }
     addWarning(
         warnings,
-        "These masters are offline or cannot vote: %s. Stop no other master.",
-        ClusterWarnings.listMissingVoters(state));
+        "These nodes are replaying their logs, so their copies do not serve yet: %s.",
+        Nodes.listOnlineNodes(state).stream()
+            .filter(NodeInfo::replaying)
+            .map(NodeInfo::name)
+            .toList());
+    if (state.awaitsFinalization()) {
+      warnings.add("The upgrade has not ended: " + FinalizationGuard.describeWait(state) + ".");
+    }
     addWarning(
         warnings,
         "A disk or an event loop of these nodes is stalled: %s. Check their disks, and restart them.",
@@ -128,6 +143,27 @@ record StatusReport(
         "These indices keep the analysis rules of an earlier release until they are reindexed: %s.",
         ClusterWarnings.listIndicesWithOldAnalysis(state.indices().values()));
     return warnings;
+  }
+
+  private void addMasterWarnings(List<String> warnings, List<NodeInfo> unresponsiveNodes) {
+    List<String> missingNames = ClusterWarnings.listMissingVoters(map.state());
+    List<String> unresponsiveNames =
+        unresponsiveNodes.stream().filter(NodeInfo::masterEligible).map(NodeInfo::name).toList();
+    if (masterReachable) {
+      addWarning(
+          warnings,
+          "These masters are offline or cannot vote: %s. Stop no other master.",
+          missingNames);
+      addWarning(warnings, "These masters did not respond within 1 s: %s.", unresponsiveNames);
+    } else {
+      addWarning(
+          warnings,
+          "These masters do not respond or cannot vote: %s. Start them, or repair their network. Only if most masters have lost their disks, use `force-master`.",
+          Stream.concat(missingNames.stream(), unresponsiveNames.stream())
+              .distinct()
+              .sorted()
+              .toList());
+    }
   }
 
   private static void addWarning(List<String> warnings, String format, List<String> names) {

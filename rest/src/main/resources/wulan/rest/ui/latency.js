@@ -15,7 +15,8 @@ const FAILURE_PATTERN = /^(?!404|409)[45]/;
  * @typedef {object} Histogram
  * @property {Map<number, number>} counts Cumulative counts of answers by upper bound in milliseconds.
  * @property {number} sumMillis The total duration of the answers.
- * @property {number} failureCount Failed requests, and failed items of the other requests.
+ * @property {number} failureCount Failed requests.
+ * @property {number} failedItemCount Failed items of the other requests.
  * @property {number} partialCount Searches that were answered without one of their shards.
  */
 
@@ -24,6 +25,7 @@ const FAILURE_PATTERN = /^(?!404|409)[45]/;
  * @property {number} timeMillis
  * @property {number | null} rate Answers a second; null if the node gave no metrics.
  * @property {number} failureRate
+ * @property {number} failedItemRate
  * @property {number} partialRate
  * @property {number | null} p50
  * @property {number | null} p99
@@ -36,13 +38,19 @@ const FAILURE_PATTERN = /^(?!404|409)[45]/;
  */
 function parseHistogram(metricsText, requestPattern) {
   /** @type {Histogram} */
-  const histogram = { counts: new Map(), sumMillis: 0, failureCount: 0, partialCount: 0 };
+  const histogram = {
+    counts: new Map(),
+    sumMillis: 0,
+    failureCount: 0,
+    failedItemCount: 0,
+    partialCount: 0,
+  };
   if (requestPattern.test("POST /_search")) {
     histogram.partialCount = Number(PARTIAL_SEARCHES_PATTERN.exec(metricsText)?.[1] ?? 0);
   }
   for (const [, method, route, status, value] of metricsText.matchAll(FAILED_ITEMS_PATTERN)) {
     if (requestPattern.test(`${method} ${route}`) && FAILURE_PATTERN.test(status)) {
-      histogram.failureCount += Number(value);
+      histogram.failedItemCount += Number(value);
     }
   }
   for (const [, kind, method, route, status, bound, value] of metricsText.matchAll(
@@ -63,7 +71,8 @@ function parseHistogram(metricsText, requestPattern) {
 
 /**
  * Interpolates within the bucket, as Prometheus does, but not beyond what the total duration leaves
- * for one request. Returns null for an empty histogram.
+ * for one request. The last bucket has no upper bound, so it gives the highest mean that the total
+ * duration allows. Returns null for an empty histogram.
  * @param {Histogram} histogram
  * @param {number} quantile
  */
@@ -73,13 +82,16 @@ function estimateQuantile({ counts, sumMillis }, quantile) {
   let bucket = null;
   for (const [bound, count] of counts) {
     if (!bucket && rank > 0 && count >= rank) {
-      const width = bound === Infinity ? 0 : bound - lowerBound;
-      bucket = { lowerBound, offset: (width * (rank - lowerCount)) / (count - lowerCount) };
+      const offset = ((bound - lowerBound) * (rank - lowerCount)) / (count - lowerCount);
+      bucket = { lowerBound, offset, sharingCount: bound === Infinity ? count - lowerCount : 1 };
     }
     excessMillis -= lowerBound * (count - lowerCount);
     [lowerBound, lowerCount] = [bound, count];
   }
-  return bucket && bucket.lowerBound + Math.min(bucket.offset, Math.max(0, excessMillis));
+  return (
+    bucket &&
+    bucket.lowerBound + Math.min(bucket.offset, Math.max(0, excessMillis) / bucket.sharingCount)
+  );
 }
 
 /** @param {number | null} millis */
@@ -132,17 +144,26 @@ export class LatencyPlot {
       ),
       sumMillis: histogram.sumMillis - before.sumMillis,
       failureCount: histogram.failureCount - before.failureCount,
+      failedItemCount: histogram.failedItemCount - before.failedItemCount,
       partialCount: histogram.partialCount - before.partialCount,
     };
     const seconds = (timeMillis - previous.timeMillis) / 1000;
     // Counters that decreased belong to a restarted node.
-    if (Math.min(increase.failureCount, increase.partialCount, ...increase.counts.values()) < 0) {
+    if (
+      Math.min(
+        increase.failureCount,
+        increase.failedItemCount,
+        increase.partialCount,
+        ...increase.counts.values(),
+      ) < 0
+    ) {
       this.addGap();
     } else {
       this.#addSample({
         timeMillis,
         rate: (increase.counts.get(Infinity) ?? 0) / seconds,
         failureRate: increase.failureCount / seconds,
+        failedItemRate: increase.failedItemCount / seconds,
         partialRate: increase.partialCount / seconds,
         p50: estimateQuantile(increase, 0.5),
         p99: estimateQuantile(increase, 0.99),
@@ -157,6 +178,7 @@ export class LatencyPlot {
       timeMillis: performance.now(),
       rate: null,
       failureRate: 0,
+      failedItemRate: 0,
       partialRate: 0,
       p50: null,
       p99: null,
@@ -180,9 +202,12 @@ export class LatencyPlot {
       createElement(
         "span",
         "",
-        latest && latest.rate !== null ? `${formatCount(latest.rate)} requests/s` : "no data",
+        latest && latest.rate !== null
+          ? `${formatCount(Math.ceil(latest.rate))} requests/s`
+          : "no data",
       ),
       ...createFailureFigure(latest?.failureRate, "failures/s"),
+      ...createFailureFigure(latest?.failedItemRate, "failed items/s"),
       ...createFailureFigure(latest?.partialRate, "partial results/s"),
     );
     const context = prepareCanvas(`${this.#name}-plot`, PLOT_HEIGHT);

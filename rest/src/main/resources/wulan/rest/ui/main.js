@@ -154,7 +154,7 @@ async function updatePlots() {
 }
 
 function updateExplanations() {
-  return renderUnassigned(shardMap, selectedShard);
+  return renderUnassigned(shardMap, () => selectedShard);
 }
 
 /**
@@ -176,6 +176,13 @@ async function repeatTask(task, intervalMillis) {
   setTimeout(() => repeatTask(task, intervalMillis), intervalMillis);
 }
 
+function closeExplanation() {
+  selectedShard = null;
+  updateChildren("shard-explanation");
+}
+
+getElement("close-explanation").addEventListener("click", closeExplanation);
+addEventListener("keydown", (event) => event.key === "Escape" && closeExplanation());
 filterInput.addEventListener("input", renderShardMap);
 addEventListener("resize", () => {
   renderShardMap();

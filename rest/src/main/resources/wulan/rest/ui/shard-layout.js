@@ -52,7 +52,7 @@ function matchesLiterals(text, literals) {
 
 /**
  * Gives each index one row, or several if its shards exceed the width. The labels get the width
- * that the cells do not need.
+ * that the cells do not need, or up to half of a column if they are otherwise ambiguous.
  * @param {IndexShards[]} indices
  * @param {number} width
  * @param {MeasureText} measureText
@@ -63,13 +63,20 @@ export function computeLayout(indices, width, measureText) {
   const maxShardCount = indices.reduce((count, index) => Math.max(count, index.states.length), 1);
   const shownIndices = indices.slice(0, MAX_ROW_COUNT * columnCount);
   const names = shownIndices.map(({ name, closed }) => (closed ? `${name} (closed)` : name));
-  const labelWidth = Math.max(
-    MIN_LABEL_WIDTH,
-    Math.min(
-      Math.ceil(Math.max(0, ...names.map(measureText))) + LABEL_GAP,
-      Math.floor(columnWidth - COLUMN_GAP - maxShardCount * MAX_CELL_WIDTH),
-    ),
-  );
+  const fullLabelWidth = Math.ceil(Math.max(0, ...names.map(measureText))) + LABEL_GAP;
+  /** @param {number} maxWidth */
+  const fitLabels = (maxWidth) => {
+    const labelWidth = Math.max(MIN_LABEL_WIDTH, Math.min(fullLabelWidth, Math.floor(maxWidth)));
+    /** @param {string} text */
+    const fitsWidth = (text) => measureText(text) <= labelWidth - LABEL_GAP;
+    return { labelWidth, fitsWidth, labels: createLabels(names, fitsWidth) };
+  };
+  const spareWidth = columnWidth - COLUMN_GAP - maxShardCount * MAX_CELL_WIDTH;
+  const narrow = fitLabels(spareWidth);
+  const { labelWidth, fitsWidth, labels } =
+    new Set(narrow.labels).size === names.length
+      ? narrow
+      : fitLabels(Math.max(spareWidth, columnWidth / 2));
   const cellsWidth = Math.max(MIN_CELL_WIDTH, columnWidth - COLUMN_GAP - labelWidth);
   const cellWidth = Math.min(
     MAX_CELL_WIDTH,
@@ -86,15 +93,17 @@ export function computeLayout(indices, width, measureText) {
   const rowsPerColumn = Math.ceil(shownCount / columnCount);
   const rowHeight = rowsPerColumn > 20 ? 14 : 26;
   /** @type {Row[]} */
-  const rows = allRows.slice(0, shownCount).map((row, rowIndex) => ({
-    ...row,
-    x: Math.round(Math.floor(rowIndex / rowsPerColumn) * columnWidth) + labelWidth,
-    y: (rowIndex % rowsPerColumn) * rowHeight,
-  }));
-  const labels = createLabels(names, (text) => measureText(text) <= labelWidth - LABEL_GAP);
+  const rows = allRows
+    .slice(0, shownCount)
+    .map((row, rowIndex) => ({
+      ...row,
+      x: Math.round(Math.floor(rowIndex / rowsPerColumn) * columnWidth) + labelWidth,
+      y: (rowIndex % rowsPerColumn) * rowHeight,
+    }));
+  const distinctLabels = numberDuplicates(labels, fitsWidth);
   return {
     rows,
-    labels: new Map(shownIndices.map((index, position) => [index, labels[position]])),
+    labels: new Map(shownIndices.map((index, position) => [index, distinctLabels[position]])),
     labelWidth,
     rowHeight,
     cellWidth,
@@ -105,7 +114,7 @@ export function computeLayout(indices, width, measureText) {
 }
 
 /**
- * Shortens distinct `names` to distinct labels. Names that would get one label lose their common
+ * Shortens distinct `names` to labels. Names that would get one label lose their common
  * prefix instead of their middle.
  * @param {string[]} names
  * @param {(text: string) => boolean} fitsWidth
@@ -127,6 +136,20 @@ function createLabels(names, fitsWidth, offset = 0) {
     }
   }
   return labels;
+}
+
+/**
+ * Appends its row number to each label that occurs twice. No index name contains `#`.
+ * @param {string[]} labels
+ * @param {(text: string) => boolean} fitsWidth
+ */
+function numberDuplicates(labels, fitsWidth) {
+  return labels.map((label, position) => {
+    const suffix = ` #${position + 1}`;
+    return labels.indexOf(label) === labels.lastIndexOf(label)
+      ? label
+      : truncateMiddle(label, (text) => fitsWidth(text + suffix)) + suffix;
+  });
 }
 
 /** @param {string[]} names */

@@ -45,9 +45,10 @@ async function createExplanation({ index, shard }) {
 /**
  * Explains the selected shard if it lacks a copy, then missing primaries, then missing replicas.
  * @param {ShardMap} map
- * @param {ShardReference | null} selection
+ * @param {() => ShardReference | null} getSelection The selection can change during the requests.
  */
-export async function renderUnassigned(map, selection) {
+export async function renderUnassigned(map, getSelection) {
+  const selection = getSelection();
   /** @param {ShardReference} reference */
   const computePriority = ({ index, shard }) =>
     index.name === selection?.index.name && shard === selection.shard
@@ -64,7 +65,9 @@ export async function renderUnassigned(map, selection) {
   updateChildren("unassigned", ...items);
   // The list can be far above the shard that was selected.
   const selectedItems = shards.length > 0 && computePriority(shards[0]) === 0 ? [items[0]] : [];
-  updateChildren("shard-explanation", ...selectedItems.map((item) => item.cloneNode(true)));
+  if (getSelection() === selection) {
+    updateChildren("shard-explanation", ...selectedItems.map((item) => item.cloneNode(true)));
+  }
   updateChildren(
     "unassigned-summary",
     shards.length > items.length
