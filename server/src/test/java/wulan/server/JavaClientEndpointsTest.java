@@ -3,6 +3,13 @@ package wulan.server;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.opensearch.client.json.JsonData;
+import org.opensearch.client.opensearch._types.Conflicts;
+import org.opensearch.client.opensearch._types.Refresh;
+import org.opensearch.client.opensearch.cluster.health.ClusterHealthLevel;
+import org.opensearch.client.opensearch.tasks.GroupBy;
 import org.apache.hc.core5.http.HttpHost;
 import org.assertj.core.api.SoftAssertions;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -91,6 +98,127 @@ class JavaClientEndpointsTest {
     checkCall("nodes", () -> client.nodes().info());
     checkCall("dangling", () -> client.danglingIndices().listDanglingIndices());
     checkCall("tasks", () -> client.tasks().list());
+    checkCall(
+        "tasks by parent",
+        () -> client.tasks().list(list -> list.detailed(true).groupBy(GroupBy.Parents)));
+    checkCall(
+        "tasks without groups", () -> client.tasks().list(list -> list.groupBy(GroupBy.None)));
+    checkCall("node statistics", () -> client.nodes().stats());
+    checkCall("health of shards", () -> admin.health(get -> get.level(ClusterHealthLevel.Shards)));
+    checkCall(
+        "putSettings",
+        () ->
+            admin.putSettings(
+                put -> put.transient_("cluster.max_shards_per_node", JsonData.of(5000))));
+  }
+
+  @Test
+  void parsesTheExistenceChecks() {
+    var indices = client.indices();
+    checkCall("exists", () -> client.exists(get -> get.index(INDEX).id("1")));
+    checkCall("existsSource", () -> client.existsSource(get -> get.index(INDEX).id("1")));
+    checkCall("index", () -> indices.exists(get -> get.index(INDEX)));
+    checkCall("alias", () -> indices.existsAlias(get -> get.name("shop")));
+    checkCall("template", () -> indices.existsTemplate(get -> get.name("absent")));
+    checkCall("indexTemplate", () -> indices.existsIndexTemplate(get -> get.name("absent")));
+    checkCall(
+        "component", () -> client.cluster().existsComponentTemplate(get -> get.name("absent")));
+  }
+
+  @Test
+  void parsesTheWriteCalls() {
+    String name = "written";
+    Map<String, String> listing = Map.of("title", "sepeda");
+    checkCall("create", () -> client.create(put -> put.index(name).id("1").document(listing)));
+    checkCall(
+        "index", () -> client.index(put -> put.index(name).document(listing).refresh(Refresh.True)));
+    checkCall(
+        "update",
+        () ->
+            client.<JsonNode, Object>update(
+                put -> put.index(name).id("1").doc(listing).source(source -> source.fetch(true)),
+                JsonNode.class));
+    checkCall("updateByQuery", () -> client.updateByQuery(job -> job.index(name).query(QUERY)));
+    checkCall(
+        "reindex",
+        () ->
+            client.reindex(
+                job -> job.source(from -> from.index(name)).dest(to -> to.index(name + "-copy"))));
+    checkCall(
+        "updateAliases",
+        () ->
+            client
+                .indices()
+                .updateAliases(
+                    update -> update.actions(all -> all.add(add -> add.index(name).alias("own")))));
+    checkCall("deleteByQuery", () -> client.deleteByQuery(job -> job.index(name).query(QUERY)));
+    checkCall("delete", () -> client.delete(delete -> delete.index(name + "-copy").id("1")));
+  }
+
+  @Test
+  void parsesTheCallsOfRunningJobs() throws IOException {
+    String name = "throttled";
+    for (int id = 0; id < 6; id++) {
+      cluster.sendOk("PUT", "/" + name + "/_doc/" + id, "{\"title\":\"sepeda\"}");
+    }
+    float rate = 0.001f;
+    String update =
+        client
+            .updateByQuery(
+                job -> job.index(name).scrollSize(1).requestsPerSecond(rate).waitForCompletion(false))
+            .task();
+    String reindex =
+        client
+            .reindex(
+                job ->
+                    job.source(from -> from.index(name).size(1))
+                        .dest(to -> to.index(name + "-copy"))
+                        .requestsPerSecond(rate)
+                        .waitForCompletion(false))
+            .task();
+    String deletion =
+        client
+            .deleteByQuery(
+                job ->
+                    job.index(name)
+                        .query(QUERY)
+                        .conflicts(Conflicts.Proceed)
+                        .scrollSize(1)
+                        .requestsPerSecond(rate)
+                        .waitForCompletion(false))
+            .task();
+    checkCall(
+        "updateByQueryRethrottle",
+        () -> client.updateByQueryRethrottle(job -> job.taskId(update).requestsPerSecond(rate)));
+    checkCall(
+        "reindexRethrottle",
+        () -> client.reindexRethrottle(job -> job.taskId(reindex).requestsPerSecond(rate)));
+    checkCall(
+        "deleteByQueryRethrottle",
+        () -> client.deleteByQueryRethrottle(job -> job.taskId(deletion).requestsPerSecond(rate)));
+    checkCall("list", () -> client.tasks().list(list -> list.detailed(true)));
+    for (String id : List.of(update, reindex, deletion)) {
+      checkCall("get a running job", () -> client.tasks().get(get -> get.taskId(id)));
+      checkCall("cancel", () -> client.tasks().cancel(cancel -> cancel.taskId(id)));
+      checkCall(
+          "get an ended job",
+          () -> client.tasks().get(get -> get.taskId(id).waitForCompletion(true)));
+    }
+  }
+
+  @Test
+  void parsesTheSearchPipelineCalls() {
+    var pipelines = client.searchPipeline();
+    checkCall(
+        "put",
+        () ->
+            pipelines.put(
+                put ->
+                    put.id("hybrid")
+                        .phaseResultsProcessors(
+                            processor -> processor.normalizationProcessor(options -> options))));
+    checkCall("get", () -> pipelines.get(get -> get.id("hybrid")));
+    checkCall("delete", () -> pipelines.delete(delete -> delete.id("hybrid")));
   }
 
   @Test
@@ -199,6 +327,13 @@ class JavaClientEndpointsTest {
     checkCall(
         "createPit",
         () -> client.createPit(create -> create.index(INDEX).keepAlive(time -> time.time("1m"))));
+    checkCall(
+        "deletePit",
+        () -> {
+          String id =
+              client.createPit(put -> put.index(INDEX).keepAlive(time -> time.time("1m"))).pitId();
+          client.deletePit(delete -> delete.pitId(id));
+        });
     checkCall("getAllPits", client::getAllPits);
     checkCall("deleteAllPits", client::deleteAllPits);
   }
