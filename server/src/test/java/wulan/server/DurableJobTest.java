@@ -87,6 +87,34 @@ class DurableJobTest {
   }
 
   @Test
+  void drainDoesNotWaitForAJobOfItsNode(@TempDir Path directory) throws Exception {
+    try (TestCluster drained = new TestCluster(directory, 3)) {
+      for (int id = 0; id < 3; id++) {
+        drained.sendOk("PUT", "/cars/_doc/" + id, "{}");
+      }
+      drained.waitForGreen();
+      String start =
+          "/cars/_update_by_query?wait_for_completion=false&requests_per_second=0.001&scroll_size=1";
+      String task = drained.sendOk(2, "POST", start, null).path("task").asText();
+      TestCluster.waitUntil(
+          () ->
+              drained.sendOk("GET", "/_tasks/" + task, null).at("/task/progress/done").asInt() > 0);
+
+      assertThat(AdminCommandTest.runAdmin(drained, "drain", "node-2")).isZero();
+      drained.stopNodeGracefully(2);
+
+      drained.sendOk(
+          "POST", "/_update_by_query/" + task + "/_rethrottle?requests_per_second=-1", null);
+      assertThat(
+              drained
+                  .sendOk("GET", "/_tasks/" + task + "?wait_for_completion&timeout=90s", null)
+                  .at("/response/updated")
+                  .asInt())
+          .isEqualTo(3);
+    }
+  }
+
+  @Test
   void listsAJobWithItsTimeLeft() throws Exception {
     createListings("listed");
     String task =

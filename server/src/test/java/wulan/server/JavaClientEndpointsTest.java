@@ -5,11 +5,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import org.opensearch.client.json.JsonData;
-import org.opensearch.client.opensearch._types.Conflicts;
-import org.opensearch.client.opensearch._types.Refresh;
-import org.opensearch.client.opensearch.cluster.health.ClusterHealthLevel;
-import org.opensearch.client.opensearch.tasks.GroupBy;
 import org.apache.hc.core5.http.HttpHost;
 import org.assertj.core.api.SoftAssertions;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -18,10 +13,15 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.opensearch.client.json.JsonData;
 import org.opensearch.client.json.jackson.JacksonJsonpMapper;
 import org.opensearch.client.opensearch.OpenSearchClient;
+import org.opensearch.client.opensearch._types.Conflicts;
+import org.opensearch.client.opensearch._types.Refresh;
 import org.opensearch.client.opensearch._types.query_dsl.Query;
+import org.opensearch.client.opensearch.cluster.health.ClusterHealthLevel;
 import org.opensearch.client.opensearch.indices.add_block.IndicesBlockOptions;
+import org.opensearch.client.opensearch.tasks.GroupBy;
 import org.opensearch.client.transport.OpenSearchTransport;
 import org.opensearch.client.transport.httpclient5.ApacheHttpClient5TransportBuilder;
 
@@ -131,7 +131,8 @@ class JavaClientEndpointsTest {
     Map<String, String> listing = Map.of("title", "sepeda");
     checkCall("create", () -> client.create(put -> put.index(name).id("1").document(listing)));
     checkCall(
-        "index", () -> client.index(put -> put.index(name).document(listing).refresh(Refresh.True)));
+        "index",
+        () -> client.index(put -> put.index(name).document(listing).refresh(Refresh.True)));
     checkCall(
         "update",
         () ->
@@ -165,7 +166,8 @@ class JavaClientEndpointsTest {
     String update =
         client
             .updateByQuery(
-                job -> job.index(name).scrollSize(1).requestsPerSecond(rate).waitForCompletion(false))
+                job ->
+                    job.index(name).scrollSize(1).requestsPerSecond(rate).waitForCompletion(false))
             .task();
     String reindex =
         client

@@ -37,7 +37,8 @@ class StatusPageTest {
     TestCluster.waitUntil(
         () -> {
           cluster.sendOk(1, "GET", "/_ui/shards", null);
-          return cluster.sendRequest(1, "GET", "/_cluster/health?timeout=1ms", null).status() == 200;
+          return cluster.sendRequest(1, "GET", "/_cluster/health?timeout=1ms", null).status()
+              == 200;
         });
 
     JsonNode status = fetchStatus();

@@ -122,12 +122,17 @@ final class StatusCollector {
               List<NodeInfo> nodes =
                   map.state().nodes().values().stream().filter(NodeInfo::online).toList();
               pollNodes(
-                  nodes, new VersionQuery(), versions -> pollRecoveries(map, confirmed, versions, callback));
+                  nodes,
+                  new VersionQuery(),
+                  versions -> pollRecoveries(map, confirmed, versions, callback));
             }));
   }
 
   private void pollRecoveries(
-      ShardMap map, boolean confirmed, Map<NodeId, AppliedVersion> versions, Callback<byte[]> callback) {
+      ShardMap map,
+      boolean confirmed,
+      Map<NodeId, AppliedVersion> versions,
+      Callback<byte[]> callback) {
     List<ShardMap.Recovery> recoveries = map.recoveries();
     pollNodes(
         recoveries.stream()

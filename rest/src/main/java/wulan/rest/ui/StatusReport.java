@@ -100,7 +100,8 @@ record StatusReport(
         ClusterWarnings.listRetainingShards(
             state, state.indices().values(), MAX_LISTED_NAME_COUNT)) {
       warnings.add(
-          "%s[%d] awaits an operator: %s.".formatted(shard.index(), shard.number(), shard.reason()));
+          "%s[%d] awaits an operator: %s."
+              .formatted(shard.index(), shard.number(), shard.reason()));
     }
     addWarning(
         warnings,

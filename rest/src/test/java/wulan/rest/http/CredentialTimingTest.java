@@ -350,6 +350,19 @@ class CredentialTimingTest {
   }
 
   @Test
+  void discardsTheBodyOfARequestWithoutACredential() {
+    long reservedBytes = memory.heap.getUsedBytes();
+    EmbeddedChannel channel =
+        openChannel(formatHeaders("GET /listings/_doc", "unknown", 100_001) + " ".repeat(100_000));
+    assertThat(memory.heap.getUsedBytes()).isEqualTo(reservedBytes);
+
+    sendText(channel, " ");
+    completeActions();
+
+    assertThat(readStatuses(channel)).containsExactly(401);
+  }
+
+  @Test
   void queuesFewPipelinedRequestsWithoutACredential() {
     EmbeddedChannel channel =
         openChannel(

@@ -94,7 +94,8 @@ public final class NodeCredentials implements ChannelSecurity {
     if (directory.readTexts().equals(texts)) {
       contents = loaded;
       loadedTexts = texts;
-      LOG.info("reloaded {}; the node certificate expires at {}", directory.path(), loaded.expiry());
+      LOG.info(
+          "reloaded {}; the node certificate expires at {}", directory.path(), loaded.expiry());
     }
   }
 
