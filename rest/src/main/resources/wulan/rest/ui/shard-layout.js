@@ -93,13 +93,11 @@ export function computeLayout(indices, width, measureText) {
   const rowsPerColumn = Math.ceil(shownCount / columnCount);
   const rowHeight = rowsPerColumn > 20 ? 14 : 26;
   /** @type {Row[]} */
-  const rows = allRows
-    .slice(0, shownCount)
-    .map((row, rowIndex) => ({
-      ...row,
-      x: Math.round(Math.floor(rowIndex / rowsPerColumn) * columnWidth) + labelWidth,
-      y: (rowIndex % rowsPerColumn) * rowHeight,
-    }));
+  const rows = allRows.slice(0, shownCount).map((row, rowIndex) => ({
+    ...row,
+    x: Math.round(Math.floor(rowIndex / rowsPerColumn) * columnWidth) + labelWidth,
+    y: (rowIndex % rowsPerColumn) * rowHeight,
+  }));
   const distinctLabels = numberDuplicates(labels, fitsWidth);
   return {
     rows,
