@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
+import { readFileSync } from "node:fs";
 import { after, before, test } from "node:test";
 import { createClient } from "./cluster.js";
 
@@ -117,4 +118,20 @@ test("finds that a document exists whose get would be compressed", async () => {
   } finally {
     await client.indices.delete({ index: target.index });
   }
+});
+
+test("each call of endpoint-calls.json succeeds", async () => {
+  const failures = [];
+  for (const [name, parameters] of JSON.parse(
+    readFileSync("client-tests/endpoint-calls.json", "utf8"),
+  )) {
+    const [method, namespace] = name.split(".").reverse();
+    const api = namespace ? Reflect.get(client, namespace) : client;
+    try {
+      assert.notEqual((await api[method](parameters)).body, false);
+    } catch (error) {
+      failures.push(`${name}: ${error}`);
+    }
+  }
+  assert.deepEqual(failures, []);
 });

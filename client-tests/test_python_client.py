@@ -1,7 +1,11 @@
 """Runs the helpers of opensearch-py against the cluster at WULAN_URL."""
 
+import json
 import os
+import re
 from collections.abc import Iterator
+from operator import attrgetter
+from pathlib import Path
 
 import pytest
 from opensearchpy import OpenSearch, Search, helpers
@@ -78,3 +82,16 @@ def test_search_builder_returns_hits_and_facets(client: OpenSearch) -> None:
     assert [hit.meta.id for hit in response] == ["iklan/2495", "iklan/2490"]
     facet = {bucket.key: bucket.doc_count for bucket in response.aggregations.cities.buckets}
     assert facet == {"Bogor": 375, "Depok": 125}
+
+
+def test_each_call_of_the_endpoint_list_succeeds(client: OpenSearch) -> None:
+    failures = []
+    for name, parameters in json.loads(Path(__file__).with_name("endpoint-calls.json").read_text()):
+        if name.startswith(("searchPipeline.", "sm.")):
+            continue  # Release 2.5 of the client lacks these calls.
+        python_name = re.sub("([A-Z])", r"_\1", name).lower()
+        try:
+            assert attrgetter(python_name)(client)(**parameters) is not False
+        except Exception as error:
+            failures.append(f"{name}: {error!r}")
+    assert failures == []

@@ -45,7 +45,10 @@ import org.opensearch.action.index.IndexRequest;
 import org.opensearch.action.search.ClearScrollRequest;
 import org.opensearch.action.search.CreatePitRequest;
 import org.opensearch.action.search.DeletePitRequest;
+import org.opensearch.action.search.DeleteSearchPipelineRequest;
+import org.opensearch.action.search.GetSearchPipelineRequest;
 import org.opensearch.action.search.MultiSearchRequest;
+import org.opensearch.action.search.PutSearchPipelineRequest;
 import org.opensearch.action.search.SearchRequest;
 import org.opensearch.action.search.SearchResponse;
 import org.opensearch.action.search.SearchScrollRequest;
@@ -59,21 +62,30 @@ import org.opensearch.client.core.MultiTermVectorsRequest;
 import org.opensearch.client.core.TermVectorsRequest;
 import org.opensearch.client.indices.AnalyzeRequest;
 import org.opensearch.client.indices.CloseIndexRequest;
+import org.opensearch.client.indices.ComponentTemplatesExistRequest;
 import org.opensearch.client.indices.ComposableIndexTemplateExistRequest;
 import org.opensearch.client.indices.CreateIndexRequest;
+import org.opensearch.client.indices.DeleteAliasRequest;
+import org.opensearch.client.indices.DeleteComponentTemplateRequest;
 import org.opensearch.client.indices.DeleteComposableIndexTemplateRequest;
+import org.opensearch.client.indices.GetComponentTemplatesRequest;
 import org.opensearch.client.indices.GetComposableIndexTemplateRequest;
 import org.opensearch.client.indices.GetFieldMappingsRequest;
 import org.opensearch.client.indices.GetIndexRequest;
 import org.opensearch.client.indices.GetMappingsRequest;
+import org.opensearch.client.indices.PutComponentTemplateRequest;
 import org.opensearch.client.indices.PutComposableIndexTemplateRequest;
 import org.opensearch.client.indices.PutMappingRequest;
 import org.opensearch.client.tasks.CancelTasksRequest;
 import org.opensearch.client.tasks.GetTaskRequest;
+import org.opensearch.cluster.metadata.ComponentTemplate;
 import org.opensearch.cluster.metadata.ComposableIndexTemplate;
+import org.opensearch.cluster.metadata.Template;
 import org.opensearch.common.lucene.search.function.CombineFunction;
 import org.opensearch.common.settings.Settings;
 import org.opensearch.common.unit.TimeValue;
+import org.opensearch.common.xcontent.XContentType;
+import org.opensearch.core.common.bytes.BytesArray;
 import org.opensearch.core.tasks.TaskId;
 import org.opensearch.index.VersionType;
 import org.opensearch.index.query.QueryBuilder;
@@ -385,6 +397,88 @@ class HighLevelClientTest {
     assertThat(
             client.tasks().get(get.setWaitForCompletion(true), DEFAULT).orElseThrow().isCompleted())
         .isTrue();
+  }
+
+  @Test
+  void submitsAndRethrottlesAReindexAndADeletion() throws IOException {
+    var copy = new ReindexRequest().setSourceIndices(INDEX).setDestIndex(INDEX + "-copy");
+    copy.setSourceBatchSize(1).setRequestsPerSecond(0.001f);
+    TaskId copyId = new TaskId(client.submitReindexTask(copy, DEFAULT).getTask());
+    assertThat(client.reindexRethrottle(new RethrottleRequest(copyId, 0.002f), DEFAULT).getTasks())
+        .hasSize(1);
+    client.reindexRethrottle(new RethrottleRequest(copyId), DEFAULT);
+    waitForTask(copyId);
+
+    var deletion = new DeleteByQueryRequest(INDEX).setQuery(QueryBuilders.matchAllQuery());
+    deletion.setBatchSize(1).setRequestsPerSecond(0.001f);
+    TaskId deletionId = new TaskId(client.submitDeleteByQueryTask(deletion, DEFAULT).getTask());
+    assertThat(
+            client
+                .deleteByQueryRethrottle(new RethrottleRequest(deletionId, 0.002f), DEFAULT)
+                .getTasks())
+        .hasSize(1);
+    client.deleteByQueryRethrottle(new RethrottleRequest(deletionId), DEFAULT);
+    waitForTask(deletionId);
+
+    assertThat(client.count(new CountRequest(INDEX + "*"), DEFAULT).getCount())
+        .isEqualTo(LISTING_COUNT);
+  }
+
+  private void waitForTask(TaskId id) throws IOException {
+    var get = new GetTaskRequest(id.getNodeId(), id.getId()).setWaitForCompletion(true);
+    assertThat(client.tasks().get(get, DEFAULT).orElseThrow().isCompleted()).isTrue();
+  }
+
+  @Test
+  void listsAndDeletesAllPointsInTime() throws IOException {
+    String id = client.createPit(new CreatePitRequest(KEEP_ALIVE, false, INDEX), DEFAULT).getId();
+
+    assertThat(client.getAllPits(DEFAULT).getPitInfos()).anyMatch(pit -> pit.getPitId().equals(id));
+    assertThat(client.deleteAllPits(DEFAULT).getDeletePitResults()).isNotEmpty();
+  }
+
+  @Test
+  void managesASearchPipeline() throws IOException {
+    var pipelines = client.searchPipeline();
+    var source =
+        new BytesArray("{\"phase_results_processors\":[{\"normalization-processor\":{}}]}");
+
+    pipelines.put(new PutSearchPipelineRequest(INDEX, source, XContentType.JSON), DEFAULT);
+
+    assertThat(pipelines.get(new GetSearchPipelineRequest(INDEX), DEFAULT).pipelines()).hasSize(1);
+    assertThat(pipelines.delete(new DeleteSearchPipelineRequest(INDEX), DEFAULT).isAcknowledged())
+        .isTrue();
+  }
+
+  @Test
+  void managesAComponentTemplate() throws IOException {
+    var cluster = client.cluster();
+    Settings settings = Settings.builder().put("index.number_of_shards", 2).build();
+    var template = new ComponentTemplate(new Template(settings, null, null), null, null);
+
+    cluster.putComponentTemplate(
+        new PutComponentTemplateRequest().name(INDEX).componentTemplate(template), DEFAULT);
+
+    assertThat(cluster.existsComponentTemplate(new ComponentTemplatesExistRequest(INDEX), DEFAULT))
+        .isTrue();
+    assertThat(
+            cluster
+                .getComponentTemplate(new GetComponentTemplatesRequest(INDEX), DEFAULT)
+                .getComponentTemplates())
+        .containsOnlyKeys(INDEX);
+    cluster.deleteComponentTemplate(new DeleteComponentTemplateRequest(INDEX), DEFAULT);
+  }
+
+  @Test
+  void deletesAnAlias() throws IOException {
+    var indices = client.indices();
+    indices.updateAliases(
+        new IndicesAliasesRequest().addAliasAction(AliasActions.add().index(INDEX).alias("high")),
+        DEFAULT);
+
+    indices.deleteAlias(new DeleteAliasRequest(INDEX, "high"), DEFAULT);
+
+    assertThat(indices.existsAlias(new GetAliasesRequest("high"), DEFAULT)).isFalse();
   }
 
   @Test
