@@ -4,10 +4,12 @@
 
 **Cause.** The job copies records in the order of their latest writes, shard by shard, and the destination mapped the field from the first value that it got.
 
-**Fix.** The master adapts the dynamic patch of a destination that is being filled (`InheritedTypes`). If both indices infer by the same rules, and the source's definition is one that inference gives, the field gets that definition.
-Otherwise only a `long` is widened to the source's fractional type, unless a dynamic template names `long`. Copying every definition was rejected: leaving a field out is a way to change it, and the destination can lack its analyzers.
-Refusing the swap was rejected too, because it would come after hours of copying. An ordinary reindex still infers as OpenSearch does.
+**Fix.** The master adapts the dynamic patch of a destination that is being filled (`InheritedTypes`). It lists the definitions that the destination's own templates and detection give the field for each kind of value, and takes the one with the source's type.
+Without such a one, an integer for a fractional field becomes the definition of a fraction. A detection that the destination turns on explicitly wins over a string of the source. An ordinary reindex still infers as OpenSearch does.
+
+**What failed.** The first fix copied the source's definition if it looked inferred and both indices had equal rules. A second tester showed that it missed the types of templates. It also undid a repair, if the source had got the corrected rule after the field.
+Refusing the swap was rejected, because it would come after hours of copying.
 
 **Cost.** A dynamic patch of such a destination is copied once on the master. A `long` of the source no longer becomes a `float` by chance; map the field to change it.
 
-**Test.** `LiveReindexTest.keepsTheTypeOfADynamicField` fails in all five cases without the fix. The tester's script passes.
+**Test.** `LiveReindexTest.keepsTheTypeOfADynamicFieldIfTheDestinationCanInferIt` has the cases of both testers, whose three scripts pass.

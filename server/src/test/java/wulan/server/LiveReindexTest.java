@@ -556,28 +556,46 @@ class LiveReindexTest {
       delimiter = '|',
       quoteCharacter = '"',
       value = {
-        "fraction | 1.5 | 2 | {}",
-        "templated | 1.5 | 2 | {'dynamic_templates':[{'a':{'match':'a','mapping':{'type':'ip'}}}]}",
-        "digits | '5' | 6 | {}",
-        "day | '2027-01-10' | 1799597816000 | {}",
-        "flag | true | 'false' | {}"
+        "fraction | 1.5 | 2 | | | float",
+        "digits | '5' | 6 | | | text",
+        "day | '2027-01-10' | 1799597816000 | | | date",
+        "flag | true | 'false' | | | boolean",
+        "narrow | 1.5 | 2 | long:integer | long:integer | float",
+        "code | '0812' | 812 | string:keyword | string:keyword | keyword",
+        "year | '2024' | '2024-01-01' | string:keyword | string:keyword | keyword",
+        "widened | 2 | 3 | | long:double | double",
+        "halved | 1.5 | 2 | | double:half_float | half_float",
+        "undated | '2027-01-10' | '2027-01-11' | | 'date_detection':false | text",
+        "detected | '5' | '6' | | 'numeric_detection':true | long"
       })
-  void keepsTheTypeOfADynamicField(String alias, String first, String second, String mapping)
-      throws Exception {
-    createIndices(alias, 1, "{'mappings':" + mapping + "}");
-    new ListingFeed(10).loadListings(cluster, alias);
-    String task = startPausedSwap(cluster, alias);
+  void keepsTheTypeOfADynamicFieldIfTheDestinationCanInferIt(
+      String alias,
+      String first,
+      String second,
+      String sourceRule,
+      String destinationRule,
+      String expectedType) {
+    createIndices(alias, 1, "{'mappings':" + formatDynamicRule(destinationRule) + "}");
+    cluster.sendExpecting(200, "PUT", "/" + alias + "/_mapping", formatDynamicRule(sourceRule));
     cluster.sendExpecting(201, "PUT", "/" + alias + "/_doc/a", "{'size':{'v':" + first + "}}");
     cluster.sendExpecting(201, "PUT", "/" + alias + "/_doc/b", "{'size':{'v':" + second + "}}");
     cluster.sendExpecting(200, "POST", "/" + alias + "/_update/a", "{'doc':{'mileage':5}}");
-    cluster.sendOk("POST", "/_reindex/" + task + "/_rethrottle?requests_per_second=-1", null);
+    cluster.sendExpecting(
+        200, "PUT", "/" + alias + "/_mapping", formatDynamicRule(destinationRule));
 
-    assertThat(waitForTask(task).path("alias_swapped").asBoolean()).isTrue();
-    JsonNode mappings = cluster.sendOk("GET", "/" + alias + "-*/_mapping", null);
-    String pointer = "/mappings/properties/size/properties/v";
-    assertThat(mappings.path(alias + "-2").at(pointer))
-        .isNotEmpty()
-        .isEqualTo(mappings.path(alias + "-1").at(pointer));
+    assertThat(swapAlias(200, alias, "").path("alias_swapped").asBoolean()).isTrue();
+
+    JsonNode mapping = cluster.sendOk("GET", "/" + alias + "/_mapping", null).path(alias + "-2");
+    assertThat(mapping.at("/mappings/properties/size/properties/v/type").asText())
+        .isEqualTo(expectedType);
+  }
+
+  /** {@code rule} is null, a parameter of a mapping, or a template as JSON_TYPE:FIELD_TYPE. */
+  private static String formatDynamicRule(String rule) {
+    return rule == null || rule.startsWith("'")
+        ? "{'_meta':{}" + (rule == null ? "" : "," + rule) + "}"
+        : "{'dynamic_templates':[{'rule':{'match_mapping_type':'%s','mapping':{'type':'%s'}}}]}"
+            .formatted((Object[]) rule.split(":", -1));
   }
 
   /** The edits keep, move, replace and add large values, which only one destination indexes. */

@@ -173,13 +173,7 @@ final class DynamicFields {
         }
       }
     }
-    ObjectNode definition = createDefinition(FieldType.TEXT);
-    definition
-        .putObject("fields")
-        .putObject("keyword")
-        .put("type", "keyword")
-        .put("ignore_above", 256);
-    return addField(parent, name, "string", definition);
+    return addField(parent, name, "string", DynamicTemplate.createStringDefault());
   }
 
   private @Nullable SchemaField addField(
@@ -221,16 +215,6 @@ final class DynamicFields {
       JsonNode json = schema.getMapping().root().findParameter("dynamic_templates");
       templates = json == null ? List.of() : DynamicTemplate.parseTemplates(json);
     }
-    for (DynamicTemplate template : templates) {
-      if (template.matchesField(path, name, jsonType)) {
-        ObjectNode definition =
-            template.createDefinition(name, defaultDefinition.path("type").asText());
-        if (defaultDefinition.has("format") && definition.path("type").asText().equals("date")) {
-          definition.putIfAbsent("format", defaultDefinition.get("format"));
-        }
-        return definition;
-      }
-    }
-    return null;
+    return DynamicTemplate.applyFirstMatch(templates, path, name, jsonType, defaultDefinition);
   }
 }

@@ -1,10 +1,12 @@
 package wulan.master.metadata;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Json;
 import wulan.state.ClusterState;
@@ -13,21 +15,20 @@ import wulan.state.index.IndexState;
 import wulan.state.index.PutMappingRequest;
 import wulan.state.job.IndexSwap;
 import wulan.state.job.Job;
+import wulan.state.mapping.DynamicTemplate;
 import wulan.state.mapping.FieldMapping;
 import wulan.state.mapping.FieldType;
 import wulan.state.mapping.Mapping;
 
 /**
- * Gives a field that the destination of a live reindex maps dynamically the type that it has in the
- * source. The job copies the values in another order than clients wrote them, so a first value of 2
- * would otherwise turn a {@code float} into a {@code long}.
+ * Chooses among the types that the destination of a live reindex can infer for a field the one that
+ * the field has in the source. The job copies the values in another order than clients wrote them,
+ * so a first value of 2 would otherwise turn a {@code float} into a {@code long}.
+ *
+ * @param root that of the destination's mapping
+ * @param field of the source
  */
-final class InheritedTypes {
-  private static final List<String> INFERENCE_PARAMETERS =
-      List.of("dynamic_templates", "date_detection", "dynamic_date_formats", "numeric_detection");
-
-  private InheritedTypes() {}
-
+record InheritedTypes(FieldMapping root, List<DynamicTemplate> templates, FieldMapping field) {
   /** Returns {@code request} itself unless it adds dynamic fields to such a destination. */
   static PutMappingRequest adaptRequest(
       ClusterState state, IndexMetadata destination, PutMappingRequest request) {
@@ -35,22 +36,16 @@ final class InheritedTypes {
     if (source == null) {
       return request;
     }
+    FieldMapping root = destination.mapping().root();
+    JsonNode templatesJson = root.findParameter("dynamic_templates");
+    List<DynamicTemplate> templates =
+        templatesJson == null ? List.of() : DynamicTemplate.parseTemplates(templatesJson);
     JsonNode patch = request.patch().deepCopy();
     for (Map.Entry<String, JsonNode> entry : patch.path("properties").properties()) {
       FieldMapping field = source.getField(entry.getKey());
-      FieldType inferredType = FieldType.findByName(entry.getValue().path("type").asText());
-      if (field == null || inferredType == null || inferredType == field.type()) {
-        continue;
-      }
-      ObjectNode definition = (ObjectNode) entry.getValue();
-      if (isInferable(inferredType)
-          && hasInferredDefinition(source, field)
-          && hasSameInference(source, destination.mapping())) {
-        definition.removeAll().setAll(describeField(source, field));
-      } else if (inferredType == FieldType.LONG
-          && field.type().isFloatingPoint()
-          && !namesLong(destination.mapping())) {
-        definition.put("type", field.type() == FieldType.DOUBLE ? "double" : "float");
+      if (field != null && !field.multiField() && !field.type().isContainer()) {
+        entry.setValue(
+            new InheritedTypes(root, templates, field).selectDefinition(entry.getValue()));
       }
     }
     return new PutMappingRequest(request.indices(), patch, true);
@@ -67,55 +62,65 @@ final class InheritedTypes {
     return source == null ? null : source.metadata().mapping();
   }
 
-  private static boolean isInferable(FieldType type) {
-    return List.of(
-            FieldType.LONG,
-            FieldType.FLOAT,
-            FieldType.DOUBLE,
-            FieldType.BOOLEAN,
-            FieldType.DATE,
-            FieldType.TEXT)
-        .contains(type);
-  }
-
-  /** The destination need not have the analyzers or the fields that other definitions name. */
-  private static boolean hasInferredDefinition(Mapping source, FieldMapping field) {
-    Map<String, FieldMapping> children = listChildren(source, field);
-    FieldMapping keyword = children.get(field.path() + ".keyword");
-    return !field.multiField()
-        && isInferable(field.type())
-        && field.getParameters().keySet().stream().allMatch("format"::equals)
-        && (field.type() == FieldType.TEXT
-            ? children.size() == 1
-                && keyword != null
-                && keyword.getParameters().keySet().stream().allMatch("ignore_above"::equals)
-            : children.isEmpty());
-  }
-
-  private static boolean hasSameInference(Mapping source, Mapping destination) {
-    return INFERENCE_PARAMETERS.stream()
-        .allMatch(
-            name ->
-                Objects.equals(
-                    source.root().findParameter(name), destination.root().findParameter(name)));
-  }
-
-  /** Returns whether a dynamic template can have asked for a {@code long}. */
-  private static boolean namesLong(Mapping mapping) {
-    JsonNode templates = mapping.root().findParameter("dynamic_templates");
-    return templates != null && templates.findValuesAsText("type").contains("long");
-  }
-
-  private static Map<String, FieldMapping> listChildren(Mapping mapping, FieldMapping field) {
-    return mapping.fields().subMap(field.path() + ".", field.path() + "/");
-  }
-
-  private static ObjectNode describeField(Mapping mapping, FieldMapping field) {
-    ObjectNode definition = Json.createObject().put("type", field.getTypeName());
-    definition.setAll(field.getParameters());
-    for (FieldMapping child : listChildren(mapping, field).values()) {
-      definition.withObjectProperty("fields").set(child.getName(), describeField(mapping, child));
+  private JsonNode selectDefinition(JsonNode inferred) {
+    FieldType inferredType = getType(inferred);
+    if (inferredType.isContainer() || hasSourceType(inferred)) {
+      return inferred;
     }
-    return definition;
+    JsonNode fraction = inferDefinition("double", "float");
+    JsonNode string = inferDefinition("string", DynamicTemplate.createStringDefault());
+    List<JsonNode> candidates =
+        new ArrayList<>(
+            List.of(
+                inferDefinition("long", "long"),
+                fraction,
+                inferDefinition("double", "double"),
+                inferDefinition("boolean", "boolean")));
+    if (!isDetectedOnRequest(inferredType)) {
+      candidates.add(string);
+    }
+    // A string that was not detected as a date has a format that the destination does not know.
+    if (root.getBoolean("date_detection", true) && !inferred.equals(string)) {
+      ObjectNode date = Json.createObject().put("type", "date");
+      String format = field.findString("format");
+      candidates.add(inferDefinition("date", format == null ? date : date.put("format", format)));
+    }
+    boolean truncates =
+        inferredType.isIntegral()
+            && field.type().isFloatingPoint()
+            && getType(fraction).isFloatingPoint();
+    return candidates.stream()
+        .filter(this::hasSourceType)
+        .findFirst()
+        .orElse(truncates ? fraction : inferred);
+  }
+
+  /** Returns whether the destination's own parameters ask for strings to get {@code type}. */
+  private boolean isDetectedOnRequest(FieldType type) {
+    return type.isNumeric()
+        ? root.getBoolean("numeric_detection", false)
+        : type == FieldType.DATE
+            && (root.getBoolean("date_detection", false)
+                || root.findParameter("dynamic_date_formats") != null);
+  }
+
+  private JsonNode inferDefinition(String jsonType, String defaultTypeName) {
+    return inferDefinition(jsonType, Json.createObject().put("type", defaultTypeName));
+  }
+
+  private JsonNode inferDefinition(String jsonType, ObjectNode defaultDefinition) {
+    return requireNonNullElse(
+        DynamicTemplate.applyFirstMatch(
+            templates, field.path(), field.getName(), jsonType, defaultDefinition),
+        defaultDefinition);
+  }
+
+  private boolean hasSourceType(JsonNode definition) {
+    return definition.path("type").asText().equals(field.getTypeName());
+  }
+
+  private static FieldType getType(JsonNode definition) {
+    return requireNonNullElse(
+        FieldType.findByName(definition.path("type").asText()), FieldType.OBJECT);
   }
 }

@@ -2,6 +2,7 @@ package wulan.state.mapping;
 
 import static java.util.Objects.requireNonNull;
 
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
@@ -70,6 +71,37 @@ public record DynamicTemplate(JsonNode conditions) {
       parsed.add(new DynamicTemplate(conditions));
     }
     return parsed;
+  }
+
+  /** Returns the definition of a string that no template matches. */
+  public static ObjectNode createStringDefault() {
+    ObjectNode definition = Json.createObject().put("type", "text");
+    definition
+        .putObject("fields")
+        .putObject("keyword")
+        .put("type", "keyword")
+        .put("ignore_above", 256);
+    return definition;
+  }
+
+  /** Returns the definition that the first matching one of {@code templates} gives, or null. */
+  public static @Nullable ObjectNode applyFirstMatch(
+      List<DynamicTemplate> templates,
+      String path,
+      String name,
+      String jsonType,
+      ObjectNode defaultDefinition) {
+    for (DynamicTemplate template : templates) {
+      if (template.matchesField(path, name, jsonType)) {
+        ObjectNode definition =
+            template.createDefinition(name, defaultDefinition.path("type").asText());
+        if (defaultDefinition.has("format") && definition.path("type").asText().equals("date")) {
+          definition.putIfAbsent("format", defaultDefinition.get("format"));
+        }
+        return definition;
+      }
+    }
+    return null;
   }
 
   public boolean matchesField(String path, String name, String jsonType) {
