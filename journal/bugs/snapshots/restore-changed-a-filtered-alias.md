@@ -6,6 +6,7 @@
 
 **Fix.** `RestoredFilters` refuses both with a 400, by the comparison that a live reindex uses. A filter that is set during the restore is checked at its end, which then leaves the closed index unchanged.
 Letting the current filter win was rejected, because an operator can also restore in order to undo a filter. An alias that the snapshot defines with the same filter is not checked, so an ordinary recovery is never refused.
+The first version skipped the comparison for equal mappings. A second tester widened a filter all the same, by another `default_field` and by a backfill after the snapshot, so it now always runs.
 
 **Cost.** Such a restore needs the alias to be removed first.
 

@@ -63,7 +63,9 @@ public final class StateInvariants {
         checkBlocks(previous, current);
       }
       if (current != null) {
-        addedCopyCount += CopyLimit.countCopies(current);
+        // A restore counts a new staged index instead of the closed one that it replaces.
+        addedCopyCount +=
+            previous == null && isStaged(current) ? 0 : CopyLimit.countCopies(current);
         if (previous == null || !previous.name().equals(current.name())) {
           changedNames.add(current.name());
           IndexState owner = before.getIndex(current.name());
@@ -127,9 +129,7 @@ public final class StateInvariants {
   /** Checks one change of an index; {@code after} is null for its deletion. */
   public static void checkBlocks(IndexMetadata before, @Nullable IndexMetadata after) {
     // The blocks of a staged index are those of its snapshot, and apply once it is installed.
-    boolean wasReadOnly =
-        IndexBlock.READ_ONLY.isSet(before)
-            && !before.name().equals(StagedIndex.formatName(before.uuid()));
+    boolean wasReadOnly = IndexBlock.READ_ONLY.isSet(before) && !isStaged(before);
     if (after == null) {
       checkCondition(
           !wasReadOnly, () -> "blocks: the read-only index [" + before.name() + "] is deleted");
@@ -176,6 +176,10 @@ public final class StateInvariants {
   private static @Nullable IndexMetadata findMetadata(ClusterState state, IndexUuid uuid) {
     IndexState index = state.getIndex(uuid);
     return index == null ? null : index.metadata();
+  }
+
+  private static boolean isStaged(IndexMetadata index) {
+    return index.name().equals(StagedIndex.formatName(index.uuid()));
   }
 
   private static boolean hasName(@Nullable IndexMetadata index, String name) {

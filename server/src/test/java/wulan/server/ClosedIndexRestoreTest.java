@@ -209,6 +209,26 @@ class ClosedIndexRestoreTest {
     assertThat(backups.send(200, "GET", "/public/_mapping", null).toString()).contains("banned");
   }
 
+  /** The documents of the snapshot can lack the field, although both mappings have it. */
+  @Test
+  void refusesALaterFilterOnAFieldThatWasMappedAfterItsDocuments() {
+    backups.send(200, "PUT", "/cars-1/_mapping", "{'dynamic':false}");
+    backups.send(200, "PUT", "/cars-1/_mapping", "{'properties':{'banned':{'type':'keyword'}}}");
+    retakeSnapshotWithoutDynamicFields();
+    excludeBannedListings("public");
+
+    assertThat(backups.send(400, "POST", RESTORE_PATH, null).toString()).contains("[banned]");
+  }
+
+  @Test
+  void replacesAnIndexAtTheCopyLimit() {
+    backups.putSetting("cluster.max_shards_per_node", "2");
+
+    assertThat(backups.restoreSnapshot("backups/monday", null)).isZero();
+
+    assertThat(backups.listIds("cars")).containsExactly("first");
+  }
+
   private void retakeSnapshotWithoutDynamicFields() {
     backups.send(200, "PUT", "/cars-1/_mapping", "{'dynamic':false}");
     backups.send(200, "DELETE", "/_snapshot/backups/monday", null);

@@ -2,12 +2,10 @@ package wulan.master.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Collection;
-import java.util.Map;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 import wulan.state.index.Alias;
 import wulan.state.index.IndexMetadata;
-import wulan.state.index.IndexSettings;
 import wulan.state.index.IndexState;
 import wulan.state.index.IndexValidator;
 
@@ -58,9 +56,7 @@ final class RestoredFilters {
       IndexMetadata closed,
       IndexMetadata stored,
       IndexValidator validator) {
-    if ((stored.mapping().equals(closed.mapping())
-            && getAnalysis(stored).equals(getAnalysis(closed)))
-        || validator.findFilterProblem(closed, filter) != null) {
+    if (validator.findFilterProblem(closed, filter) != null) {
       return;
     }
     String problem = validator.findFilterProblem(stored, filter);
@@ -68,11 +64,6 @@ final class RestoredFilters {
     if (change != null) {
       throw createRefusal(alias, closed, "in the snapshot, " + change);
     }
-  }
-
-  private static Map<String, JsonNode> getAnalysis(IndexMetadata index) {
-    String key = IndexSettings.ANALYSIS.key();
-    return index.settings().values().subMap(key, key + "/");
   }
 
   private static WulanException createRefusal(Alias alias, IndexMetadata closed, String reason) {
