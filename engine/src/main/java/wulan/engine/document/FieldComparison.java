@@ -271,9 +271,16 @@ record FieldComparison(IndexMetadata source, IndexMetadata destination) {
     if (field.type() == FieldType.DATE) {
       return (source.analysisVersion() < 3) == (destination.analysisVersion() < 3);
     } else if (field.type() == FieldType.TEXT) {
+      String analyzer = Objects.requireNonNullElse(field.findString("analyzer"), "default");
+      // Version 5 differs from version 4 only in the synonyms of an index analyzer.
+      if (source.analysisVersion() != destination.analysisVersion()
+          && IndexMetadata.definesFlatSynonyms(
+              selectDefinitions(source, List.of("analyzer." + analyzer)))) {
+        return false;
+      }
       return hasEqualDefinitions(
           Stream.of(
-                  Objects.requireNonNullElse(field.findString("analyzer"), "default"),
+                  analyzer,
                   Objects.requireNonNullElse(field.findString("search_analyzer"), "default_search"),
                   Objects.requireNonNullElse(
                       field.findString("search_quote_analyzer"), "default_search_quoted"))
@@ -287,7 +294,7 @@ record FieldComparison(IndexMetadata source, IndexMetadata destination) {
   /** Compares the analyzers or normalizers {@code names}, and each component that they can name. */
   private boolean hasEqualDefinitions(List<String> names) {
     return (source.analysisVersion() == destination.analysisVersion()
-            || !(source.hasOutdatedAnalysis() || destination.hasOutdatedAnalysis()))
+            || Math.min(source.analysisVersion(), destination.analysisVersion()) >= 4)
         && selectDefinitions(source, names).equals(selectDefinitions(destination, names));
   }
 

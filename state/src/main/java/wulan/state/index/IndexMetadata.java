@@ -1,5 +1,7 @@
 package wulan.state.index;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Map;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.IndexUuid;
@@ -196,14 +198,17 @@ public record IndexMetadata(
    * only the filter type {@code synonym}.
    */
   public boolean hasOutdatedAnalysis() {
-    return analysisVersion < 4
-        || (analysisVersion == 4
-            && settings.values().entrySet().stream()
-                .anyMatch(
-                    entry ->
-                        entry.getKey().startsWith(IndexSettings.ANALYSIS.key())
-                            && entry.getKey().endsWith(".type")
-                            && entry.getValue().asText().equals("synonym")));
+    return analysisVersion < 4 || (analysisVersion == 4 && definesFlatSynonyms(settings.values()));
+  }
+
+  /** Returns whether {@code settingValues} define a filter of the type {@code synonym}. */
+  public static boolean definesFlatSynonyms(Map<String, JsonNode> settingValues) {
+    return settingValues.entrySet().stream()
+        .anyMatch(
+            entry ->
+                entry.getKey().startsWith(IndexSettings.ANALYSIS.key())
+                    && entry.getKey().endsWith(".type")
+                    && entry.getValue().asText().equals("synonym"));
   }
 
   /** An index has the analysis version of the format version in which it was created. */
