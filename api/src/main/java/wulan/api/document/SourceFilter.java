@@ -1,5 +1,7 @@
 package wulan.api.document;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Map;
@@ -75,7 +77,12 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
       return source;
     }
     JsonBuffer output = new JsonBuffer(Math.min(source.length, 512));
-    copyMembers(source, 0, true, "", includes.isEmpty(), output);
+    new Copy(source, new StringBuilder(), output)
+        .copyMembers(
+            0,
+            true,
+            includes.isEmpty() ? null : compilePatterns(includes),
+            compilePatterns(excludes));
     return output.toByteArray();
   }
 
@@ -110,67 +117,70 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
     return parentPath.isEmpty() ? key : parentPath + "." + key;
   }
 
-  /** Copies the selected members of an object or array; returns whether there was any. */
-  private boolean copyMembers(
-      byte[] source,
-      int offset,
-      boolean object,
-      String parentPath,
-      boolean parentIncluded,
-      JsonBuffer output) {
-    output.appendJson(object ? '{' : '[');
-    int emptyLength = output.getLength();
-    for (JsonCursor cursor = new JsonCursor(source, offset); cursor.advanceToken(); ) {
-      String path = object ? joinPath(parentPath, cursor.getKey()) : parentPath;
-      boolean included = parentIncluded || selectsPath(includes, path);
-      boolean container = cursor.isObjectValue() || cursor.isArrayValue();
-      if (selectsPath(excludes, path)
-          || !(included || (container && maySelectBelow(includes, path)))) {
-        continue;
-      }
-      int memberOffset = output.getLength();
-      output.startMember();
-      if (included && !(container && maySelectBelow(excludes, path))) {
-        output.appendJson(source, cursor.getMemberStart(), cursor.getValueEnd());
-        continue;
-      }
-      output.appendJson(source, cursor.getMemberStart(), cursor.getValueStart());
-      boolean hasMembers =
-          copyMembers(
-              source, cursor.getValueStart(), cursor.isObjectValue(), path, included, output);
-      if (!hasMembers && !(included && object)) {
-        output.truncateBuffer(memberOffset);
-      }
-    }
-    boolean hasMembers = output.getLength() > emptyLength;
-    output.appendJson(object ? '}' : ']');
-    return hasMembers;
-  }
-
   private static boolean selectsPath(List<String> patterns, String path) {
-    for (String pattern : patterns) {
-      // A key can itself contain dots, so every prefix of the path is a candidate.
-      for (int end = path.length(); end > 0; end = path.lastIndexOf('.', end - 1)) {
-        if (Wildcards.matchesPattern(pattern, path.substring(0, end))) {
-          return true;
-        }
-      }
-    }
-    return false;
+    return compilePatterns(patterns).selectsPath(path);
   }
 
   private static boolean maySelectBelow(List<String> patterns, String path) {
+    return new PathPatterns(patterns).maySelectBelow(path);
+  }
+
+  /** A run of wildcards would take a step for each, in each key. */
+  private static PathPatterns compilePatterns(List<String> patterns) {
     for (String pattern : patterns) {
-      int wildcardIndex = pattern.indexOf('*');
-      boolean hasWildcardInPath = wildcardIndex >= 0 && wildcardIndex <= path.length();
-      if (hasWildcardInPath
-          ? pattern.regionMatches(0, path, 0, wildcardIndex)
-          : path.isEmpty()
-              || (pattern.startsWith(path) && pattern.startsWith(".", path.length()))) {
-        return true;
+      if (pattern.contains("**")) {
+        return new PathPatterns(
+            patterns.stream().map(text -> text.replaceAll("\\*+", "*")).toList());
       }
     }
-    return false;
+    return new PathPatterns(patterns);
+  }
+
+  /** One pass over {@code source}, whose current member has {@code path}. */
+  private record Copy(byte[] source, StringBuilder path, JsonBuffer output) {
+    /**
+     * Copies the selected members of an object or array; returns whether there was any.
+     *
+     * @param includes null if the parent is included
+     */
+    boolean copyMembers(
+        int offset, boolean object, @Nullable PathPatterns includes, PathPatterns excludes) {
+      output.appendJson(object ? '{' : '[');
+      int emptyLength = output.getLength();
+      int parentLength = path.length();
+      for (JsonCursor cursor = new JsonCursor(source, offset); cursor.advanceToken(); ) {
+        path.setLength(parentLength);
+        if (object) {
+          path.append(parentLength == 0 ? "" : ".").append(cursor.getKey());
+        }
+        // An element of an array has the path of the array, which no pattern has selected.
+        boolean included = includes == null || (object && includes.selectsPath(path));
+        boolean container = cursor.isObjectValue() || cursor.isArrayValue();
+        if ((object && excludes.selectsPath(path))
+            || !(included || (container && requireNonNull(includes).maySelectBelow(path)))) {
+          continue;
+        }
+        int memberOffset = output.getLength();
+        output.startMember();
+        if (included && !(container && excludes.maySelectBelow(path))) {
+          output.appendJson(source, cursor.getMemberStart(), cursor.getValueEnd());
+          continue;
+        }
+        output.appendJson(source, cursor.getMemberStart(), cursor.getValueStart());
+        boolean hasMembers =
+            copyMembers(
+                cursor.getValueStart(),
+                cursor.isObjectValue(),
+                included ? null : requireNonNull(includes).enterPath(path),
+                excludes.enterPath(path));
+        if (!hasMembers && !(included && object)) {
+          output.truncateBuffer(memberOffset);
+        }
+      }
+      boolean hasMembers = output.getLength() > emptyLength;
+      output.appendJson(object ? '}' : ']');
+      return hasMembers;
+    }
   }
 
   private static List<String> parsePatterns(JsonNode json) {
