@@ -280,7 +280,7 @@ public final class FrameFile<T> {
             ? List.of(getTemporaryName(), name)
             : List.of(getTemporaryName())) {
       try (DiskFile target = disk.openFile(fileName)) {
-        writeZeros(target, target.getSize(), length);
+        extendFile(target, length);
       } catch (IOException exception) {
         LOGGER.warn(
             "cannot reserve {} bytes to mirror the file {}: {}",
@@ -303,13 +303,24 @@ public final class FrameFile<T> {
     long length = 2 * size + reservedBytes;
     try (DiskFile temporaryFile = wrapFile(disk.openFile(getTemporaryName()), mirrored)) {
       for (DiskFile target : List.of(requireNonNull(file), temporaryFile)) {
-        writeZeros(target, target.getSize(), length);
+        extendFile(target, length);
       }
+      // A rewrite has created or renamed the temporary file.
+      disk.syncDirectory();
       allocatedBytes = length;
       shortOfSpace = false;
     } catch (IOException exception) {
       shortOfSpace = true;
       LOGGER.debug("cannot reserve {} bytes for file {}", length, name, exception);
+    }
+  }
+
+  /** Pads {@code target} with zeros. A power loss would release blocks that are not fsynced. */
+  private static void extendFile(DiskFile target, long length) throws IOException {
+    long currentLength = target.getSize();
+    if (currentLength < length) {
+      writeZeros(target, currentLength, length);
+      target.syncFile();
     }
   }
 

@@ -31,6 +31,9 @@ public final class MarkStore {
   /** The failure type of a read from a holder whose file was corrupt. */
   static final String MARKS_LOST = "witness_marks_lost_exception";
 
+  /** Identifies the refusal of a copy, whose failure type is also that of a failed connection. */
+  private static final String COPY_REFUSAL_REASON = "--masters lacks the new address ";
+
   /** Stores the sender's mark. The reply follows the fsync. */
   @TypeId(405)
   record StoreMark(long sequence) implements Request<Mark> {}
@@ -83,7 +86,7 @@ public final class MarkStore {
             throw new WulanException(
                 503,
                 "node_not_connected_exception",
-                "--masters lacks the new address " + sender.address() + " of " + sender.id());
+                COPY_REFUSAL_REASON + sender.address() + " of " + sender.id());
           }
           store.storeMark(sender, request, reply);
         });
@@ -91,6 +94,11 @@ public final class MarkStore {
         RestoreMarks.class, (_, request, reply) -> store.restoreMarks(request, reply));
     rpc.registerHandler(
         ReadMark.class, (sender, _, reply) -> reply.onSuccess(store.getEarlierMark(sender)));
+  }
+
+  /** Returns whether a holder has refused a mark because its sender can be a copy of a voter. */
+  static boolean isCopyRefusal(WulanException failure) {
+    return failure.getFailure().reason().contains(COPY_REFUSAL_REASON);
   }
 
   private MarkStore(NodeRuntime runtime) throws IOException {

@@ -15,15 +15,14 @@ import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
 import wulan.runtime.network.Lane;
 import wulan.runtime.network.NodeAddress;
-import wulan.runtime.network.Rpc;
 
 /**
- * Stores one witness mark, retrying until it is durable. The mark goes to every witness, and also
- * to the other voters once a witness has failed or is slow. Control loop only.
+ * Stores one witness mark, retrying until it is durable. The mark goes to every responsive witness,
+ * and also to the remaining ones and the other voters once a witness has failed or is slow. Control loop only.
  *
  * <p>A sole voter reads all witnesses after a restart, so one of them suffices once the first
  * attempt has ended. It continues without a mark only if each witness is unreachable or has a
- * stalled disk.
+ * stalled or failing disk.
  */
 final class MarkWriter {
   private static final Logger LOGGER = LoggerFactory.getLogger(MarkWriter.class);
@@ -36,9 +35,9 @@ final class MarkWriter {
   private static final int STILL_STALLED_RETRY_COUNT = 5;
   private static final long PROBE_TIMEOUT_NANOS = Nanos.ofSeconds(1);
   private static final long RETRY_NANOS = Nanos.ofMillis(100);
-  private static final long TIMEOUT_NANOS = Nanos.ofSeconds(3);
 
   private final Lane lane;
+  private final MarkSender sender;
   private final RaftLog log;
   private final MarkTargets targets;
   private final MarkStore.StoreMark request;
@@ -57,13 +56,12 @@ final class MarkWriter {
   private final Map<Member, Cancellable> probes = new LinkedHashMap<>();
   private final Set<Member> unreachableWitnesses = new HashSet<>();
 
-  /**
-   * These are not stalled. A refusal must hold up the write, because it can name a copied voter.
-   */
+  /** The holders that take this voter for a copy. They hold up the write without a timeout. */
   private final Set<NodeAddress> refusingAddresses = new HashSet<>();
 
   private MarkWriter(
       Lane lane,
+      MarkSender sender,
       RaftLog log,
       MarkTargets targets,
       long sequence,
@@ -73,6 +71,7 @@ final class MarkWriter {
     probeTimeoutNanos = witnessesOffline ? RETRY_NANOS : PROBE_TIMEOUT_NANOS;
     stalledRetryCount = previousSkipped ? STILL_STALLED_RETRY_COUNT : STALLED_RETRY_COUNT;
     this.lane = lane;
+    this.sender = sender;
     this.log = log;
     this.targets = targets;
     this.onStored = onStored;
@@ -87,6 +86,7 @@ final class MarkWriter {
    */
   static MarkWriter storeMark(
       Lane lane,
+      MarkSender sender,
       RaftLog log,
       MarkTargets targets,
       long sequence,
@@ -94,7 +94,7 @@ final class MarkWriter {
       boolean previousSkipped,
       Consumer<MarkWriter> onStored) {
     MarkWriter writer =
-        new MarkWriter(lane, log, targets, sequence, witnessesOffline, previousSkipped, onStored);
+        new MarkWriter(lane, sender, log, targets, sequence, witnessesOffline, previousSkipped, onStored);
     if (targets.witnesses().isEmpty()) {
       onStored.accept(writer);
     } else {
@@ -109,7 +109,10 @@ final class MarkWriter {
   }
 
   private void sendToWitnesses() {
-    targets.witnesses().forEach(witness -> sendMark(witness.address()));
+    targets.witnesses().stream()
+        .map(Member::address)
+        .filter(address -> retryCount > 0 || !sender.isBacklogged(address))
+        .forEach(this::sendMark);
     retryTimer = lane.scheduler().scheduleTask(RETRY_NANOS, this::retryWrite);
   }
 
@@ -200,7 +203,7 @@ final class MarkWriter {
         Callback.createCallback(
             mark -> handleReply(new Member(mark.holder(), address)),
             failure -> {
-              if (!failure.hasType(Rpc.TIMEOUT)) {
+              if (MarkStore.isCopyRefusal(failure)) {
                 refusingAddresses.add(address);
               }
               calls.remove(address);
@@ -208,7 +211,7 @@ final class MarkWriter {
                 retryWrite();
               }
             });
-    calls.put(address, lane.rpc().callNode(address, request, TIMEOUT_NANOS, callback));
+    calls.put(address, sender.sendMark(address, request, callback));
   }
 
   private void handleReply(Member holder) {

@@ -26,6 +26,7 @@ final class RaftStorage {
 
   private final NodeRuntime runtime;
   private final Lane lane;
+  private final MarkSender markSender;
   private final Scheduler scheduler;
   private final BlockingExecutor executor;
   private final FrameFile<LogRecord> file;
@@ -69,6 +70,7 @@ final class RaftStorage {
     this.onDurable = onDurable;
     lane = runtime.getLane(Lane.Kind.CONTROL);
     scheduler = lane.scheduler();
+    markSender = new MarkSender(lane);
     executor = runtime.getExecutor(NodeRuntime.Pool.SYNC, scheduler);
     file = openFile(runtime.getDisk());
     FrameFile.Content<LogRecord> content = file.recoverRecords();
@@ -284,6 +286,7 @@ final class RaftStorage {
               markWriter =
                   MarkWriter.storeMark(
                       lane,
+                      markSender,
                       log,
                       markTargets,
                       syncedSequence,

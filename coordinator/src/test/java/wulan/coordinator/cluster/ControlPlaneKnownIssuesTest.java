@@ -39,52 +39,6 @@ class ControlPlaneKnownIssuesTest {
     assertThat(cluster.masters).as("a leader").anyMatch(Node::isLeader);
   }
 
-  /** {@link PublicationScaleTest} applies the same bound to a node that stores no marks. */
-  @Test
-  @ExpectedToFail(
-      value = "Each master calls a paused witness for each commit, whatever is unanswered.",
-      withExceptions = AssertionError.class)
-  void pausedMarkWitnessGetsFewMessages() {
-    ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(1, 3, 12);
-    NodeAddress leaderAddress = cluster.awaitLeader().getAddress();
-    List<NodeAddress> calledAddresses = new ArrayList<>();
-    Cancellable recorder =
-        cluster.network.addFilter(
-            (source, destination, message) -> {
-              if (source.equals(leaderAddress) && message instanceof Rpc.Call) {
-                calledAddresses.add(destination);
-              }
-              return true;
-            });
-    cluster
-        .awaitLeader()
-        .submitRequest(cluster.createAddIndex("first"), MasterClient.Completion.ACKNOWLEDGED);
-    recorder.cancelTask();
-    Node witness =
-        cluster.dataNodes.stream()
-            .filter(node -> calledAddresses.contains(node.getAddress()))
-            .findFirst()
-            .orElseThrow();
-    witness.machine.setPaused(true);
-    Map<NodeAddress, Integer> unreadCounts = new HashMap<>();
-    cluster.network.addFilter(
-        (source, destination, _) -> {
-          if (destination.equals(witness.getAddress())) {
-            unreadCounts.merge(source, 1, Integer::sum);
-          }
-          return true;
-        });
-
-    for (int number = 0; number < 80; number++) {
-      cluster
-          .awaitLeader()
-          .addIndexAsync("index-" + number, MasterClient.Completion.APPLIED_LOCALLY);
-      cluster.simulation.runFor(Nanos.ofMillis(50));
-    }
-
-    assertThat(unreadCounts.values()).allMatch(count -> count < 20);
-  }
-
   @Test
   @ExpectedToFail(
       value = "With one master down and no write quorum of witnesses, nothing commits.",

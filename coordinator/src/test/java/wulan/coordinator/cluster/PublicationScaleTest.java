@@ -103,6 +103,48 @@ class PublicationScaleTest {
         changeMillis);
   }
 
+  @Test
+  void pausedMarkWitnessGetsFewMessages() {
+    ControlPlaneCluster smallCluster = ControlPlaneCluster.startCluster(1, 3, 12);
+    NodeAddress leaderAddress = smallCluster.awaitLeader().getAddress();
+    List<NodeAddress> calledAddresses = new ArrayList<>();
+    Cancellable recorder =
+        smallCluster.network.addFilter(
+            (source, destination, message) -> {
+              if (source.equals(leaderAddress) && message instanceof Rpc.Call) {
+                calledAddresses.add(destination);
+              }
+              return true;
+            });
+    smallCluster
+        .awaitLeader()
+        .submitRequest(smallCluster.createAddIndex("first"), MasterClient.Completion.ACKNOWLEDGED);
+    recorder.cancelTask();
+    Node witness =
+        smallCluster.dataNodes.stream()
+            .filter(node -> calledAddresses.contains(node.getAddress()))
+            .findFirst()
+            .orElseThrow();
+    witness.machine.setPaused(true);
+    Map<NodeAddress, Integer> unreadCounts = new HashMap<>();
+    smallCluster.network.addFilter(
+        (source, destination, _) -> {
+          if (destination.equals(witness.getAddress())) {
+            unreadCounts.merge(source, 1, Integer::sum);
+          }
+          return true;
+        });
+
+    for (int number = 0; number < 80; number++) {
+      smallCluster
+          .awaitLeader()
+          .addIndexAsync("index-" + number, MasterClient.Completion.APPLIED_LOCALLY);
+      smallCluster.simulation.runFor(Nanos.ofMillis(50));
+    }
+
+    assertThat(unreadCounts.values()).allMatch(count -> count < 20);
+  }
+
   private void sendChangesPastAnUnreadSocket(Node leader, ShardId shardId) {
     Node frozen =
         cluster.dataNodes.reversed().stream()

@@ -52,7 +52,9 @@ public final class DiskReserve {
           random.nextBytes(bytes);
           try (DiskFile file = directory.openFile(name)) {
             file.writeBytes(0, ByteBuffer.wrap(bytes));
+            file.syncFile();
           }
+          directory.syncDirectory();
         }
       }
     } catch (IOException exception) {
