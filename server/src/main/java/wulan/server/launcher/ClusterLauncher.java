@@ -1,5 +1,6 @@
 package wulan.server.launcher;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -14,6 +15,7 @@ import java.util.List;
 public final class ClusterLauncher {
   private static final Duration JOIN_TIMEOUT = Duration.ofMinutes(10);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration REPORT_INTERVAL = Duration.ofSeconds(30);
   private static final int QUOTED_LINE_COUNT = 4;
 
   private ClusterLauncher() {}
@@ -22,11 +24,13 @@ public final class ClusterLauncher {
   public static Manifest startCluster(ClusterOptions options)
       throws IOException, InterruptedException {
     Manifest manifest = Manifest.planCluster(options);
-    if (Files.exists(Manifest.getPath(options.directory))
-        && Manifest.readManifest(options.directory).nodes().stream()
-            .anyMatch(node -> node.findProcess().isPresent())) {
-      throw new IOException(
-          "a cluster is already running in " + options.directory + "; stop it first");
+    if (Files.exists(Manifest.getPath(options.directory))) {
+      Manifest previous = Manifest.readManifest(options.directory);
+      if (previous.nodes().stream().anyMatch(node -> node.findProcess().isPresent())) {
+        throw new IOException(
+            "a cluster is already running in " + options.directory + "; stop it first");
+      }
+      checkMasterAddresses(previous, manifest, options.directory);
     }
     Files.createDirectories(options.directory);
     manifest.writeManifest(options.directory);
@@ -46,19 +50,64 @@ public final class ClusterLauncher {
     return manifest;
   }
 
+  /**
+   * Throws if most masters would start at a new address, where they wait for an operator. The
+   * launcher cannot confirm the move itself, because {@code directory} can be a copy. A cluster of
+   * one node needs no confirmation.
+   */
+  private static void checkMasterAddresses(Manifest previous, Manifest planned, Path directory)
+      throws IOException {
+    List<NodeProcess> movedMasters =
+        previous.nodes().stream()
+            .filter(node -> node.roles().contains("master") && hasMoved(node, planned))
+            .toList();
+    if (planned.nodes().stream().filter(NodeProcess::hasJoinedBefore).count() < 2
+        || movedMasters.isEmpty()
+        || 2 * movedMasters.size() < movedMasters.getFirst().countMasters()) {
+      return;
+    }
+    throw new IOException(
+        "the masters of "
+            + directory
+            + " have the transport addresses "
+            + movedMasters.stream().map(NodeProcess::transport).toList()
+            + ", and wait for an operator at any other. Start them with the earlier --host, --http-port"
+            + " and --masters, as in "
+            + movedMasters.getFirst().name()
+            + " at "
+            + movedMasters.getFirst().http()
+            + ", or use an empty --dir. To move the cluster, delete "
+            + Manifest.getPath(directory)
+            + ", and follow \"Moving a node\" in docs/internals/control-plane.md");
+  }
+
+  private static boolean hasMoved(NodeProcess previous, Manifest planned) {
+    return planned.nodes().stream()
+        .anyMatch(
+            node ->
+                node.name().equals(previous.name())
+                    && !node.transport().equals(previous.transport())
+                    && node.hasJoinedBefore());
+  }
+
   private static void awaitJoins(List<StartedNode> startedNodes)
       throws IOException, InterruptedException {
     NodeClient client = startedNodes.getFirst().node.createClient();
     Instant deadline = Instant.now().plus(JOIN_TIMEOUT);
+    Instant nextReportTime = Instant.now().plus(REPORT_INTERVAL);
     for (StartedNode started : startedNodes) {
-      while (!started.hasJoined(client)) {
+      for (String reason; (reason = started.findWaitReason(client)) != null; ) {
         for (StartedNode other : startedNodes) {
           if (!other.process.isAlive()) {
             throw other.createFailure("exited with status " + other.process.exitValue());
           }
         }
         if (Instant.now().isAfter(deadline)) {
-          throw started.createFailure("did not join within " + JOIN_TIMEOUT.toSeconds() + " s");
+          throw started.createFailure("did not join within " + JOIN_TIMEOUT.toSeconds() + " s: " + reason);
+        }
+        if (Instant.now().isAfter(nextReportTime)) {
+          System.err.println("waiting for " + started.node.name() + ": " + reason);
+          nextReportTime = Instant.now().plus(REPORT_INTERVAL);
         }
         Thread.sleep(POLL_INTERVAL);
       }
@@ -67,9 +116,16 @@ public final class ClusterLauncher {
 
   /** A node's process, whose output starts at {@code logOffset} of the node's log file. */
   private record StartedNode(NodeProcess node, Process process, long logOffset) {
-    /** The log is checked because another cluster could be answering on the same port. */
-    boolean hasJoined(NodeClient client) throws IOException, InterruptedException {
-      return readOutput().contains(") started: ") && client.fetchHealth(node).isPresent();
+    /**
+     * Returns null once the node has joined. The log is checked because another cluster could be
+     * answering on the same port.
+     */
+    @Nullable String findWaitReason(NodeClient client) throws IOException, InterruptedException {
+      if (!readOutput().contains(") started: ")) {
+        return "the process is starting; see " + node.logFile();
+      }
+      StringBuilder reason = new StringBuilder();
+      return client.fetchHealth(node, reason::append).isPresent() ? null : reason.toString();
     }
 
     IOException createFailure(String reason) throws IOException {

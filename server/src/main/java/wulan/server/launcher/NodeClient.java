@@ -2,6 +2,8 @@ package wulan.server.launcher;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.function.Consumer;
+import java.security.cert.CertificateException;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -111,20 +113,43 @@ public final class NodeClient {
     }
   }
 
-  /** Returns the node's view of cluster health, or nothing while it cannot answer. */
+  /**
+   * Returns the node's view of cluster health, or nothing while it cannot answer. Throws if its
+   * certificate or the credential is refused, which no retry changes.
+   */
   public Optional<JsonNode> fetchHealth(NodeProcess node) throws IOException, InterruptedException {
+    return fetchHealth(node, _ -> {});
+  }
+
+  /** As {@link #fetchHealth(NodeProcess)}; {@code onUnavailable} gets why there is no result. */
+  Optional<JsonNode> fetchHealth(NodeProcess node, Consumer<String> onUnavailable)
+      throws IOException, InterruptedException {
     Response response;
     try {
       response =
           sendRequest(
               "GET", node.http() + "/_cluster/health?timeout=1s", null, Duration.ofSeconds(2));
-    } catch (IOException _) {
+    } catch (IOException exception) {
+      if (isCertificateFailure(exception)) {
+        throw exception;
+      }
+      onUnavailable.accept(String.valueOf(exception.getMessage()));
       return Optional.empty();
     }
     if (response.status == 401 || response.status == 403) {
       throw new IOException(
           node.name() + " refuses the credential; set WULAN_CREDENTIAL to admin:SECRET");
     }
-    return response.status == 200 ? Optional.of(response.body) : Optional.empty();
+    if (response.status != 200) {
+      onUnavailable.accept(response.body.at("/error/reason").asText("status " + response.status));
+      return Optional.empty();
+    }
+    return Optional.of(response.body);
+  }
+
+  /** A handshake also fails when a node exits, so its exception type alone is not final. */
+  private static boolean isCertificateFailure(@Nullable Throwable failure) {
+    return failure != null
+        && (failure instanceof CertificateException || isCertificateFailure(failure.getCause()));
   }
 }

@@ -67,6 +67,16 @@ public record NodeProcess(
             : new SecurityDirectory(Path.of(command.get(optionIndex + 1))).getCaCertificate());
   }
 
+  /** Returns whether a process has applied a cluster state with this data directory. */
+  boolean hasJoinedBefore() {
+    return Files.exists(Path.of(dataDirectory, "cluster", "applied"));
+  }
+
+  /** Returns the number of masters of the whole cluster. */
+  int countMasters() {
+    return command.get(command.indexOf("--masters") + 1).split(",", -1).length;
+  }
+
   /** Sends SIGKILL and waits for the exit. */
   public void killProcess() {
     findProcess().ifPresent(ProcessHandle::destroyForcibly);
