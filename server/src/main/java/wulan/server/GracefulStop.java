@@ -2,6 +2,8 @@ package wulan.server;
 
 import static java.util.Objects.requireNonNull;
 
+import wulan.coordinator.document.DocumentCoordinator;
+import java.util.concurrent.atomic.AtomicInteger;
 import io.netty.channel.Channel;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,7 +41,8 @@ import wulan.state.shard.ShardCopy;
  * The steps between SIGTERM and exit. Each waits a bounded time, and skipping one loses no data.
  *
  * @param graceNanos the time that a load balancer needs to notice that the node is not ready
- * @param catchUpTimeoutNanos bounds the sum of the waits for other nodes to catch up
+ * @param catchUpTimeoutNanos bounds the sum of the waits for other nodes to catch up, and for
+ *     primaries to execute the accepted writes
  */
 record GracefulStop(
     NodeServices services,
@@ -58,7 +61,7 @@ record GracefulStop(
    */
   private static final long QUIET_NANOS = Nanos.ofSeconds(1);
 
-  /** The end of the wait for client requests, in which the responses of waiting ones are sent. */
+  /** The time in which the responses of released or aborted requests are sent. */
   private static final long RELEASE_NANOS = Nanos.ofSeconds(2);
 
   private static final long PUBLICATION_NANOS = Nanos.ofMillis(200);
@@ -67,12 +70,21 @@ record GracefulStop(
   /** Each check reads the routing of every shard. */
   private static final long CATCH_UP_POLL_INTERVAL_NANOS = Nanos.ofMillis(100);
 
+  /** Each check refreshes the shards of the writes that wait for a refresh. */
+  private static final long WRITE_POLL_INTERVAL_NANOS = Nanos.ofMillis(500);
+
+  /** One idle check can fall between the admission, the rounds or the retries of a write. */
+  private static final int MAX_IDLE_CHECK_COUNT = 3;
+
   /** Writes to this node's replicas wait from the start of the last step until the exit. */
   private static final long SHUTDOWN_RECORD_TIMEOUT_NANOS = Nanos.ofSeconds(2);
 
-  /** The longest time from another node's grace period to its exit: four steps and its record. */
+  /**
+   * The longest time from another node's grace period to its exit: four steps, the abort of its
+   * requests, and its record.
+   */
   private static final long OTHER_STOP_TIMEOUT_NANOS =
-      4 * STEP_TIMEOUT_NANOS + SHUTDOWN_RECORD_TIMEOUT_NANOS;
+      4 * STEP_TIMEOUT_NANOS + 2 * RELEASE_NANOS + SHUTDOWN_RECORD_TIMEOUT_NANOS;
 
   /**
    * Returns the longest stop: that of a master which runs its own steps, and then waits for a node
@@ -99,7 +111,9 @@ record GracefulStop(
     awaitStep("handing over primaries", startOnDataLoop(this::handOverPrimaries));
     // A copy on a slow node rejoins only after the announcement of this stop.
     remainingNanos = awaitCatchUp(precedence, remainingNanos);
+    long catchUpDeadlineNanos = System.nanoTime() + remainingNanos;
     waitWhile(() -> !isQuorumStopping(), Math.min(remainingNanos, precedence.getFinalDelayNanos()));
+    remainingNanos = catchUpDeadlineNanos - System.nanoTime();
     MasterService masterService = services.getMasterService();
     boolean endsQuorum =
         masterService != null
@@ -109,7 +123,7 @@ record GracefulStop(
       masterService.transferMastership(() -> steppedDown.complete(Unit.INSTANCE));
       awaitStep("handing over mastership", steppedDown);
     }
-    finishClientRequests();
+    finishClientRequests(remainingNanos);
     awaitStep(
         "recording the clean shutdown",
         startOnDataLoop(done -> services.recordCleanShutdown(SHUTDOWN_RECORD_TIMEOUT_NANOS, done)));
@@ -189,8 +203,8 @@ record GracefulStop(
             .anyMatch(node -> voters.contains(node.getId()) && node.shuttingDown());
   }
 
-  /** A client repeats a request whose connection closes, so those that only wait are answered. */
-  private void finishClientRequests() {
+  /** A client repeats a request whose connection closes, so each one gets a response. */
+  private void finishClientRequests(long writeTimeoutNanos) {
     Scheduler dataLoop = getDataLoop();
     Future<?> closed = requests.closeConnections();
     dataLoop.executeTask(services.getDocumentCoordinator()::refreshWaitingWrites);
@@ -203,9 +217,39 @@ record GracefulStop(
         });
     requests.abortReads();
     waitWhile(() -> !closed.isDone(), RELEASE_NANOS);
-    if (!closed.isDone()) {
-      LOG.warn("finishing client requests did not complete");
+    awaitExecutingWrites(closed, writeTimeoutNanos);
+    if (closed.isDone()) {
+      return;
     }
+    LOG.warn("aborting the client requests that have not completed");
+    dataLoop.executeTask(services.getDocumentCoordinator()::abortWrites);
+    waitWhile(() -> !closed.isDone(), RELEASE_NANOS);
+    requests.abortRequests();
+    waitWhile(() -> !closed.isDone(), RELEASE_NANOS);
+  }
+
+  /**
+   * Waits while primaries execute the writes of open connections, which is slow under overload. In
+   * a stop of the whole cluster, the masters would not wait for this node's record that long.
+   */
+  private void awaitExecutingWrites(Future<?> closed, long timeoutNanos) {
+    DocumentCoordinator coordinator = services.getDocumentCoordinator();
+    // The data loop can be seconds late, so only its own checks count as evidence of idleness.
+    AtomicInteger idleCheckCount = new AtomicInteger();
+    Runnable checkWrites =
+        () -> {
+          idleCheckCount.set(coordinator.isExecutingWrites() ? 0 : idleCheckCount.get() + 1);
+          coordinator.refreshWaitingWrites();
+        };
+    waitWhile(
+        () -> {
+          getDataLoop().executeTask(checkWrites);
+          return !closed.isDone()
+              && !isQuorumStopping()
+              && idleCheckCount.get() < MAX_IDLE_CHECK_COUNT;
+        },
+        timeoutNanos,
+        WRITE_POLL_INTERVAL_NANOS);
   }
 
   /** Returns whether most of {@code voters} are online, and are not stopping. */

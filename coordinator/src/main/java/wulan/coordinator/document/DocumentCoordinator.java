@@ -1,5 +1,6 @@
 package wulan.coordinator.document;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -88,7 +89,8 @@ public final class DocumentCoordinator {
             clusterView,
             new RequestClock(lane.scheduler()),
             newIndexGate,
-            new LinkedHashSet<>());
+            new LinkedHashSet<>(),
+            new AtomicBoolean());
     autoCreator = new IndexAutoCreator(lane.scheduler(), masterClient);
     clusterView.addListener(
         (previous, current, _) -> {
@@ -369,13 +371,30 @@ public final class DocumentCoordinator {
   /** Refreshes the shards of the unanswered writes with {@code refresh=wait_for}. */
   public void refreshWaitingWrites() {
     refreshShardsById(
-        context.activeDispatches().stream()
-            .flatMap(
-                dispatch ->
-                    dispatch instanceof WriteDispatch write
-                        ? write.listShardsAwaitingRefresh().stream()
-                        : Stream.empty())
+        listWriteDispatches().stream()
+            .flatMap(write -> write.listShardsAwaitingRefresh().stream())
             .toList(),
         Callback.createCallback(_ -> {}, _ -> {}));
+  }
+
+  /** Returns whether a write of a client has been sent to a primary, which has not answered. */
+  public boolean isExecutingWrites() {
+    return listWriteDispatches().stream().anyMatch(PrimaryDispatch::hasUnansweredCall);
+  }
+
+  /**
+   * Ends the current and all later writes of clients. An item without a result gets a 429 if no
+   * primary can have executed it, and otherwise an unknown outcome.
+   */
+  public void abortWrites() {
+    context.writesAborted().set(true);
+    listWriteDispatches().forEach(write -> write.abandonCalls("the coordinating node is stopping"));
+  }
+
+  private List<WriteDispatch> listWriteDispatches() {
+    return context.activeDispatches().stream()
+        .filter(WriteDispatch.class::isInstance)
+        .map(WriteDispatch.class::cast)
+        .toList();
   }
 }

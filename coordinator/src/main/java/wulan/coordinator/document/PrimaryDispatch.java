@@ -236,6 +236,21 @@ abstract class PrimaryDispatch<I, R extends Message> {
     }
   }
 
+  final boolean hasUnansweredCall() {
+    return batches.values().stream().anyMatch(batch -> batch.call != null);
+  }
+
+  /** Treats each unanswered attempt as lost to {@code problem}, and retries every waiting shard. */
+  final void abandonCalls(String problem) {
+    for (ShardBatch<I> batch : batches.values()) {
+      if (batch.call != null) {
+        batch.call.handle.cancelTask();
+        markAttemptLost(batch, problem);
+      }
+    }
+    sendWaitingBatches();
+  }
+
   private void abandonAttempt(ShardBatch<I> batch, Call call) {
     String problem = "the primary was replaced before it answered";
     if (keepsAbandonedCalls() && isOnline(call)) {

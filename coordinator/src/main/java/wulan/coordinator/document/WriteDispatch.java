@@ -192,6 +192,10 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
   /** A retry still goes to its first index, because only that knows which items were executed. */
   @Override
   protected @Nullable Failure findRefusal(ShardBatch<WriteItem> batch, ClusterState state) {
+    if (context.writesAborted().get()) {
+      return WulanException.createRejection("this node is stopping; send the write to another node")
+          .getFailure();
+    }
     Failure refusal = findAuthorizationFailure(request.authorization());
     if (refusal != null || batch.possiblyExecuted || state.version() == routingVersion) {
       return refusal;

@@ -15,8 +15,11 @@ public final class ActiveRequests {
   /** The event on which a connection closes, unless it is receiving or answering a request. */
   static final Object CLOSE_IF_IDLE = new Object();
 
-  /** The event on which a connection answers its active request with a 503, if that only reads. */
-  static final Object ABORT_READ = new Object();
+  /** The events on which a connection answers its active request with a 503. */
+  enum Abort {
+    IF_READ,
+    ALWAYS
+  }
 
   private final ChannelGroup connections = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
   private final String probePath;
@@ -56,7 +59,12 @@ public final class ActiveRequests {
 
   /** Answers each unanswered read with a 503, so that its client repeats it on another node. */
   public void abortReads() {
-    connections.forEach(channel -> channel.pipeline().fireUserEventTriggered(ABORT_READ));
+    connections.forEach(channel -> channel.pipeline().fireUserEventTriggered(Abort.IF_READ));
+  }
+
+  /** As {@link #abortReads}, and answers each other request with an unknown outcome. */
+  public void abortRequests() {
+    connections.forEach(channel -> channel.pipeline().fireUserEventTriggered(Abort.ALWAYS));
   }
 
   boolean isDraining() {

@@ -78,10 +78,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event == ActiveRequests.ABORT_READ) {
+    if (event instanceof ActiveRequests.Abort abort) {
       pacer.startWaitingRequest();
       if (activeExchange != null) {
-        activeExchange.abortIfRead();
+        activeExchange.abortRequest(abort);
       }
     } else if (event != ActiveRequests.CLOSE_IF_IDLE) {
       context.fireUserEventTriggered(event);

@@ -2,6 +2,7 @@ package wulan.rest.http;
 
 import static java.util.Objects.requireNonNull;
 
+import wulan.replication.protocol.ShardFailures;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -217,8 +218,8 @@ final class HttpExchange {
     }
   }
 
-  /** Answers an executing read with a 503, unless it has a response. Connection loop only. */
-  void abortIfRead() {
+  /** Answers an executing request with a 503, unless it has a response. Connection loop only. */
+  void abortRequest(ActiveRequests.Abort abort) {
     if (request.method().equals(HttpMethod.GET)
         || request.method().equals(HttpMethod.HEAD)
         || POST_READ_ROUTE.matcher(getRoutePath()).matches()) {
@@ -230,6 +231,14 @@ final class HttpExchange {
                       "node_closed_exception",
                       "this node is stopping; send the request to another node")));
       cancelRequest();
+    } else if (abort == ActiveRequests.Abort.ALWAYS) {
+      requireNonNull(responder)
+          .accept(
+              RestResponse.ofFailure(
+                  new Failure(
+                      503,
+                      ShardFailures.UNKNOWN_OUTCOME,
+                      "this node is stopping; the request may or may not take effect")));
     }
   }
 
