@@ -124,7 +124,7 @@ class PacedConnectionTest {
   void abortsAWaitingReadOnceWhenTheNodeStops() {
     sendAfterLongGap("/listings/_search");
 
-    channel.pipeline().fireUserEventTriggered(ActiveRequests.ABORT_READ);
+    channel.pipeline().fireUserEventTriggered(ActiveRequests.Abort.IF_READ);
 
     assertThat(readOutput()).startsWith("HTTP/1.1 503");
     advanceMillis(DELAY_MILLIS);
