@@ -8,4 +8,8 @@
 
 **Why it was undone.** It trades red shards, which an operator can resolve, for a silent loss. Such a stop waits up to 2 s for a master. If the cluster went on after that stop and before `force-master`, which the command cannot detect (`force-master-accepted-earlier-stop.md`), these shards now serve without the later writes; before, they asked for `--accept-data-loss`.
 
-**Test.** `MasterReductionTest.shardsOfTheLastMasterServeWithoutTheCopiesOfTheOthers` is expected to fail.
+**Why no rule on that node can fix it.** Its disk has the same bytes whether the other two stayed down, or started again and acknowledged writes. Only their disks differ, and they are not asked. A reduction through Raft would avoid the question, but is a new protocol.
+
+**Remedy.** The other two start with `--roles data`, so that the copies are compared, and are then drained. The manual now says so. That step is needed anyway for a shard without a copy on the remaining master.
+
+**Test.** `MasterReductionTest.shardsOfTheLastMasterServeWithoutTheCopiesOfTheOthers` is expected to fail. `shardsServeOnceTheOtherMastersHaveRestartedAsDataNodes` checks the remedy.

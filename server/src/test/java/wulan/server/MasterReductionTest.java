@@ -157,6 +157,34 @@ class MasterReductionTest {
     }
   }
 
+  @Test
+  void shardsServeOnceTheOtherMastersHaveRestartedAsDataNodes(@TempDir Path directory)
+      throws Exception {
+    try (TestCluster started = new TestCluster(directory, MASTER_COUNT + 1)) {
+      cluster = started;
+      addMasters();
+      cluster.sendOk("DELETE", "/_cluster/drain/node-0", null);
+      cluster.sendOk("DELETE", "/_cluster/drain/node-1", null);
+      cluster.sendOk("PUT", "/orders", "{\"settings\":{\"number_of_shards\":8}}");
+      cluster.waitForGreen();
+      cluster.sendOk("PUT", "/orders/_doc/1", "{}");
+      cluster.stopNodeGracefully(DATA_NODE);
+      stopMasters();
+      assertThat(forceMaster(2)).isZero();
+
+      for (int index : List.of(2, 0, 1, DATA_NODE)) {
+        cluster.getOptions(index).masterAddresses = List.of(cluster.getOptions(2).transportAddress);
+        if (index != 2) {
+          cluster.getOptions(index).roles = Set.of(NodeOptions.Role.DATA);
+        }
+        cluster.startNode(index);
+      }
+
+      cluster.waitForGreen();
+      cluster.sendOk("GET", "/orders/_doc/1", null);
+    }
+  }
+
   private void stopMasters() throws Exception {
     for (int index = 0; index < MASTER_COUNT; index++) {
       cluster.stopNodeGracefully(index);

@@ -108,7 +108,10 @@ final class IndexRegrouper {
     }
   }
 
-  /** Merges the groups of a few of the compact indices that are on more nodes than they need. */
+  /**
+   * Merges the groups of a few of the compact indices that are on more nodes than they need, and
+   * aligns those whose split an election has interrupted.
+   */
   void planMerges() {
     long allowedCount =
         Math.ceilDiv(rules.getAvailableNodes().size(), NODES_PER_MERGED_INDEX)
@@ -126,7 +129,7 @@ final class IndexRegrouper {
       if (allowedCount <= 0
           || unsettledIndices.contains(index)
           || sizing == null
-          || !isSpread(index)
+          || countSurplusNodes(index, sizing) < 0
           || model.getSearchRate(index) < minSearchRate
           // The margin keeps an index from alternating between the two layouts.
           || 2 * model.estimateGroupBytes(index) > model.getMaxGroupBytes()
@@ -209,9 +212,12 @@ final class IndexRegrouper {
   /** Returns whether {@code index} is compact, and on more nodes than its load needs. */
   private boolean isSpread(IndexUuid index) {
     CompactSizing sizing = model.getSizing(index).compact();
-    return sizing != null
-        && nodeCounts.getOrDefault(index, 0)
-            > sizing.minGroupCount() * (1 + tracker.getMetadata(index).replicaCount());
+    return sizing != null && countSurplusNodes(index, sizing) > 0;
+  }
+
+  private int countSurplusNodes(IndexUuid index, CompactSizing sizing) {
+    return nodeCounts.getOrDefault(index, 0)
+        - sizing.minGroupCount() * (1 + tracker.getMetadata(index).replicaCount());
   }
 
   private boolean isMovable(IndexUuid index) {

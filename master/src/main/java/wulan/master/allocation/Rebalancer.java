@@ -72,6 +72,10 @@ final class Rebalancer {
    * Plans a round for the nodes that have no move pending. Takes time linear in the group count.
    */
   void planMoves(long nowNanos) {
+    if (condition.isRed()) {
+      planSplits(nowNanos);
+      return;
+    }
     MovePlan plan = startPlan(nowNanos);
     if (plan == null) {
       return;
@@ -106,7 +110,7 @@ final class Rebalancer {
     finishPlan(plan);
   }
 
-  /** Plans only the moves that may start while recoveries are queued. */
+  /** Plans only the moves that may start while recoveries are queued, or the cluster is red. */
   void planSplits(long nowNanos) {
     MovePlan plan = startPlan(nowNanos);
     if (plan != null) {
@@ -116,7 +120,7 @@ final class Rebalancer {
   }
 
   private @Nullable MovePlan startPlan(long nowNanos) {
-    if (!isEnabled() || condition.isRed() || rules.getAvailableNodes().size() < 2) {
+    if (!isEnabled() || rules.getAvailableNodes().size() < 2) {
       return null;
     }
     Set<ShardId> refilledShards = vacancies.listRefilledShards();
@@ -161,11 +165,8 @@ final class Rebalancer {
     if (!isEnabled()) {
       pendingMoves.clear();
     }
-    if (condition.isRed()) {
-      return;
-    }
     Priority lowestPriority =
-        hasQueuedRecoveries
+        hasQueuedRecoveries || condition.isRed()
             ? Priority.SPLIT
             : regrouping && !condition.allowsRegrouping() ? Priority.SPREAD : Priority.NORMAL;
     int limit = ClusterSettings.NODE_CONCURRENT_RECOVERIES.getValue(tracker.getState());

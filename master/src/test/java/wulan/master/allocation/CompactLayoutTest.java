@@ -107,6 +107,35 @@ class CompactLayoutTest {
   }
 
   @Test
+  void splitDoesNotWaitForARedIndex() {
+    master.addNodes(60, 3);
+    List<IndexUuid> indices = createIndices(1, 1);
+    master.setOnline(List.of(findHolder(master.createIndex("unreplicated", 1, 0))), false);
+
+    new ZipfTraffic(indices, SMALL_SHARD_SIZE, 5_000).runSeconds(master, 120);
+
+    assertThat(listNodeSets(indices.getFirst())).hasSize(8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 6, 12, 13, 14, 15, 16})
+  void newMasterFinishesASplit(int electionSeconds) {
+    master.addNodes(60, 3);
+    List<IndexUuid> indices = createIndices(1, 1);
+    ZipfTraffic traffic = new ZipfTraffic(indices, SMALL_SHARD_SIZE, 5_000);
+    master.putClusterSetting(ClusterSettings.NODE_CONCURRENT_RECOVERIES.key(), 2);
+    for (int second = 0; second < 60 && master.recoveryCount == 0; second++) {
+      traffic.runSeconds(master, 1);
+    }
+    traffic.runSeconds(master, electionSeconds);
+
+    master.electMaster();
+    traffic.runUntilSettled(master);
+
+    assertGroupCount(indices.getFirst(), 8);
+  }
+
+  @Test
   void busyGroupIsRebuiltInPartsAndDoesNotReturnWhole() {
     master.addNodes(60, 3);
     List<IndexUuid> indices = createIndices(1, 1);
