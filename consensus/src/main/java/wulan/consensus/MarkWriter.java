@@ -18,7 +18,8 @@ import wulan.runtime.network.NodeAddress;
 
 /**
  * Stores one witness mark, retrying until it is durable. The mark goes to every responsive witness,
- * and also to the remaining ones and the other voters once a witness has failed or is slow. Control loop only.
+ * and also to the remaining ones and the other voters once a witness has failed or is slow. Control
+ * loop only.
  *
  * <p>A sole voter reads all witnesses after a restart, so one of them suffices once the first
  * attempt has ended. It continues without a mark only if each witness is unreachable or has a
@@ -94,7 +95,8 @@ final class MarkWriter {
       boolean previousSkipped,
       Consumer<MarkWriter> onStored) {
     MarkWriter writer =
-        new MarkWriter(lane, sender, log, targets, sequence, witnessesOffline, previousSkipped, onStored);
+        new MarkWriter(
+            lane, sender, log, targets, sequence, witnessesOffline, previousSkipped, onStored);
     if (targets.witnesses().isEmpty()) {
       onStored.accept(writer);
     } else {

@@ -2,8 +2,6 @@ package wulan.server;
 
 import static java.util.Objects.requireNonNull;
 
-import wulan.coordinator.document.DocumentCoordinator;
-import java.util.concurrent.atomic.AtomicInteger;
 import io.netty.channel.Channel;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -11,6 +9,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -18,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.coordinator.cluster.ClusterStats;
+import wulan.coordinator.document.DocumentCoordinator;
 import wulan.master.service.MasterService;
 import wulan.node.NodeServices;
 import wulan.rest.admin.ClusterWarnings;

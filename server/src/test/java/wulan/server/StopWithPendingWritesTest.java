@@ -2,11 +2,11 @@ package wulan.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -59,9 +59,13 @@ class StopWithPendingWritesTest {
         executor.submit(
             () ->
                 cluster.sendRequest(
-                    STOPPING_NODE, "PUT", "/degraded/_doc/1?wait_for_active_shards=all&timeout=10m", "{}"));
+                    STOPPING_NODE,
+                    "PUT",
+                    "/degraded/_doc/1?wait_for_active_shards=all&timeout=10m",
+                    "{}"));
     Future<TestCluster.Response> forceMerge =
-        executor.submit(() -> cluster.sendRequest(STOPPING_NODE, "POST", "/slow/_forcemerge", null));
+        executor.submit(
+            () -> cluster.sendRequest(STOPPING_NODE, "POST", "/slow/_forcemerge", null));
     Thread.sleep(Duration.ofSeconds(1));
 
     cluster.stopNodeGracefully(STOPPING_NODE);
@@ -79,7 +83,10 @@ class StopWithPendingWritesTest {
     cluster = new TestCluster(directory, 3, "--shutdown-catch-up-timeout", catchUpTimeout);
     cluster.sendOk("PUT", "/_cluster/drain/node-2", null);
     cluster.sendExpecting(
-        200, "PUT", "/_cluster/settings", "{'transient':{'cluster.routing.rebalance.enable':'none'}}");
+        200,
+        "PUT",
+        "/_cluster/settings",
+        "{'transient':{'cluster.routing.rebalance.enable':'none'}}");
     cluster.sendOk("PUT", "/_cluster/drain/node-1", null);
     for (String name : List.of("slow", "fast", "degraded")) {
       cluster.sendExpecting(
@@ -113,7 +120,8 @@ class StopWithPendingWritesTest {
         {}
         """;
     Future<TestCluster.Response> write =
-        executor.submit(() -> cluster.sendRequest(STOPPING_NODE, "POST", "/_bulk?timeout=10m", body));
+        executor.submit(
+            () -> cluster.sendRequest(STOPPING_NODE, "POST", "/_bulk?timeout=10m", body));
     TestCluster.waitUntil(() -> cluster.sendRequest("GET", "/fast/_doc/1", null).status() == 200);
     return write;
   }

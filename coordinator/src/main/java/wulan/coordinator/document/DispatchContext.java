@@ -1,7 +1,7 @@
 package wulan.coordinator.document;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import wulan.runtime.memory.MemoryBudgets;
 import wulan.runtime.network.Rpc;
 import wulan.runtime.task.Scheduler;

@@ -2,17 +2,9 @@ package wulan.coordinator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.coordinator.cluster.ControlPlaneCluster.Node;
-import wulan.runtime.Cancellable;
-import wulan.runtime.Nanos;
-import wulan.runtime.network.NodeAddress;
-import wulan.runtime.network.Rpc;
 import wulan.state.MasterClient;
 
 /**

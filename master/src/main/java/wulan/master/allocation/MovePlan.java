@@ -28,7 +28,9 @@ final class MovePlan {
   /** Relocates one copy. */
   record Move(ShardId shardId, TrackedNode source, TrackedNode target, Priority priority) {}
 
-  /** What a move waits for, in the order in which moves start. Only a split starts on a red cluster. */
+  /**
+   * What a move waits for, in the order in which moves start. Only a split starts on a red cluster.
+   */
   enum Priority {
     /**
      * Relieves a node, whose overload can cause rebuilds and lower the pace, so it waits for

@@ -1,6 +1,5 @@
 package wulan.server.launcher;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -10,6 +9,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Starts one process for each node of a {@link Manifest}. */
 public final class ClusterLauncher {
@@ -103,7 +103,8 @@ public final class ClusterLauncher {
           }
         }
         if (Instant.now().isAfter(deadline)) {
-          throw started.createFailure("did not join within " + JOIN_TIMEOUT.toSeconds() + " s: " + reason);
+          throw started.createFailure(
+              "did not join within " + JOIN_TIMEOUT.toSeconds() + " s: " + reason);
         }
         if (Instant.now().isAfter(nextReportTime)) {
           System.err.println("waiting for " + started.node.name() + ": " + reason);
