@@ -11,5 +11,6 @@ That alone made the merges of a searched grid and the regrouper undo each other:
 **Cost.** Some grids of few large shards keep one more group than before. If an earlier release has merged one into mirrored groups, it is spread once.
 
 **Open.** A new master cannot tell a partly moved index of few shards from a merged grid, and does not finish the move (`newMasterFinishesTheMoveOfFewShardsToAGrid`).
+Two fixes were considered, and not built. A lower bound on the shards that two nodes share would have to bind merges too, and raise the fan-out of every small grid. Otherwise the cluster state must record the move, which changes its format.
 
 **Test.** `CompactLayoutTest.grownIndicesOfFewShardsMoveToAGrid`, `splitIndexOfFewShardsMovesToAGrid` and `mergedGroupsOfLargeShardsAreNotSpreadAgain`.

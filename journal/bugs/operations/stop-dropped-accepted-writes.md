@@ -12,4 +12,4 @@ A write that only waits for a primary or for active copies does not extend the s
 
 **Cost.** A stop with executing writes takes up to 60 s longer, and one with other unanswered requests up to 5 s. The longest stop is 168 s instead of 160 s. A write reads one more volatile flag for each shard; that was not measured.
 
-**Test.** `StopWithPendingWritesTest`.
+**Test.** `StopWithPendingWritesTest`. On two cores, the tester's script got no response to 100 of 100 requests before the fix. With it, all 40,000 documents were acknowledged, and the stop took 15 s.
