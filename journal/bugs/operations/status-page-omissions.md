@@ -14,4 +14,4 @@
 
 **Cost.** The page stays red for up to 2 s after its node has joined.
 
-**Tests.** `StatusPageTest`, `OperatorRecoveryTest.copyThatReturnsAfterAnOverrideIsRetainedUntilAnOperatorChooses`, and the browser tests in `client-tests`.
+**Tests.** `StatusPageTest`, `StatusReportTest`, `OperatorRecoveryTest.copyThatReturnsAfterAnOverrideIsRetainedUntilAnOperatorChooses`, and the browser tests in `client-tests`.

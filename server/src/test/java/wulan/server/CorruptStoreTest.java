@@ -246,6 +246,13 @@ class CorruptStoreTest {
       JsonNode health = cluster.sendOk(node, "GET", "/_cluster/health/ads", null);
       assertThat(health.path("status").asText()).isEqualTo("yellow");
       assertThat(health.at("/lost_documents/0/index").asText()).isEqualTo("ads");
+      TestCluster.waitUntil(
+          () ->
+              cluster
+                  .sendOk(nodeIndex, "GET", "/_ui/status", null)
+                  .path("warnings")
+                  .toString()
+                  .contains("lost or corrupt documents: ads["));
       assertThat(cluster.sendRequest(node, "GET", "/_cat/indices/ads?h=health", null).body())
           .isEqualToIgnoringWhitespace("yellow");
       assertThat(cluster.sendRequest(node, "GET", "/_metrics", null).body())

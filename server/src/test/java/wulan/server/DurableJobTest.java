@@ -95,13 +95,14 @@ class DurableJobTest {
       drained.waitForGreen();
       String start =
           "/cars/_update_by_query?wait_for_completion=false&requests_per_second=0.001&scroll_size=1";
-      String task = drained.sendOk(2, "POST", start, null).path("task").asText();
+      String task = drained.sendOk("POST", start, null).path("task").asText();
       TestCluster.waitUntil(
           () ->
               drained.sendOk("GET", "/_tasks/" + task, null).at("/task/progress/done").asInt() > 0);
 
-      assertThat(AdminCommandTest.runAdmin(drained, "drain", "node-2")).isZero();
-      drained.stopNodeGracefully(2);
+      String owner = drained.sendOk("GET", "/_tasks/" + task, null).findPath("owner").asText();
+
+      assertThat(AdminCommandTest.runAdmin(drained, "drain", owner)).isZero();
 
       drained.sendOk(
           "POST", "/_update_by_query/" + task + "/_rethrottle?requests_per_second=-1", null);
