@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -59,6 +60,29 @@ class AbandonedDestinationTest {
     cluster.sendOk("POST", "/cars-2/_close", null);
     cluster.sendExpecting(
         200, "POST", RESTORE_PATH.replace("failed", "later"), "{'indices':'cars-2'}");
+  }
+
+  @Test
+  void secondLiveReindexWaitsForASnapshotThatPrecedesTheFirst() throws Exception {
+    cluster.sendOk("DELETE", "/cars-2", null);
+    cluster.sendExpecting(200, "PUT", "/cars-2", "{}");
+    cluster.sendExpecting(200, "PUT", "/cars-3", "{}");
+    String text = new SplittableRandom(1).longs(50_000).boxed().toList().toString();
+    cluster.sendExpecting(201, "PUT", "/ballast/_doc/1", "{'text':'" + text + "'}");
+    String rate = "{'transient':{'indices.recovery.max_bytes_per_sec':%s}}";
+    cluster.sendExpecting(200, "PUT", "/_cluster/settings", rate.formatted("'1kb'"));
+    cluster.sendOk("PUT", "/_snapshot/backups/slow", null);
+    cluster.sendExpecting(200, "POST", "/_reindex", REINDEX_BODY);
+    String secondBody = REINDEX_BODY.replace("cars-2", "cars-3");
+
+    assertThat(cluster.sendExpecting(409, "POST", "/_reindex", secondBody).toString())
+        .contains("snapshot [backups:slow]");
+
+    cluster.sendExpecting(200, "PUT", "/_cluster/settings", rate.formatted("null"));
+    TestCluster.waitUntil(
+        () ->
+            cluster.sendOk("GET", "/_snapshot/backups/slow", null).toString().contains("SUCCESS"));
+    cluster.sendExpecting(200, "POST", "/_reindex", secondBody);
   }
 
   @Test

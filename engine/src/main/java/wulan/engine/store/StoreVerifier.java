@@ -91,13 +91,13 @@ record StoreVerifier(
         while (rewriteSegment(lossPolicy, DiskSegment::hasUnreadableRange)) {
           recommit.run();
         }
-        collector.rewriteUnreadableFiles(false, createPacer(WorkClass.URGENT));
       } catch (ReadFailedException exception) {
-        if (!recordsLosses || listPersistentlyUnreadableFiles().isEmpty()) {
+        if (!recordsLosses || listPersistentlyUnreadableSegments().isEmpty()) {
           throw exception;
         }
         retainedCommits.retainLastCommit(this::recordUnreadableDocuments);
       }
+      collector.rewriteUnreadableFiles(createPacer(WorkClass.URGENT));
       recommit.run();
     }
     for (String damage; (damage = state.peekSegments().findDamage()) != null; recommit.run()) {
@@ -110,22 +110,23 @@ record StoreVerifier(
     }
   }
 
-  private Set<String> listPersistentlyUnreadableFiles() {
-    return commits.getLastFileNames().stream()
+  private Set<String> listPersistentlyUnreadableSegments() {
+    return state.peekSegments().getSegments().stream()
+        .filter(DiskSegment.class::isInstance)
+        .map(segment -> ((DiskSegment) segment).getName())
+        .filter(commits.getLastFileNames()::contains)
         .filter(name -> directory.getUnreadableRanges().isPersistent(directory, name))
         .collect(Collectors.toUnmodifiableSet());
   }
 
-  /** The segments go first, because the collection of values reads every record header. */
   private void recordUnreadableDocuments(List<String> retainedNames) throws IOException {
-    Set<String> names = new HashSet<>(listPersistentlyUnreadableFiles());
+    Set<String> names = new HashSet<>(listPersistentlyUnreadableSegments());
     names.retainAll(retainedNames);
     directory.getUnreadableRanges().setZeroFilledFiles(names);
     try {
       while (compactor.copySegment(segment -> names.contains(segment.getName()))) {
         recommit.run();
       }
-      collector.rewriteUnreadableFiles(true, createPacer(WorkClass.URGENT));
     } finally {
       directory.getUnreadableRanges().setZeroFilledFiles(Set.of());
     }

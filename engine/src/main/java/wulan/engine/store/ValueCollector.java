@@ -145,12 +145,12 @@ final class ValueCollector {
   }
 
   /**
-   * Rewrites the files that have an unreadable range. That fails if a live value is in it, unless
-   * it {@code recordsLosses} and the file's reads are filled with zeros.
+   * Rewrites the files that have an unreadable range, which fails if a live value is in it. Such a
+   * value is never recorded as lost: its document can still be patched, and no repair would follow.
    */
-  void rewriteUnreadableFiles(boolean recordsLosses, Pacer pacer) throws IOException {
+  void rewriteUnreadableFiles(Pacer pacer) throws IOException {
     if (state.peekSegments().getValues().getFiles().stream().anyMatch(this::hasUnreadableRange)) {
-      compactFiles(1, usage -> hasUnreadableRange(usage.file), recordsLosses, pacer);
+      compactFiles(1, usage -> hasUnreadableRange(usage.file), false, pacer);
     }
   }
 

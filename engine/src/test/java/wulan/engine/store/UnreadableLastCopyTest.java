@@ -17,8 +17,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.engine.store.transfer.ShardDirectory;
 import wulan.engineapi.store.LostDocumentException;
 import wulan.engineapi.store.Operation;
@@ -58,10 +57,35 @@ class UnreadableLastCopyTest {
     provider.close();
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"segment", "values"})
-  void recordsItAsLostForAFileCopyAndRetainsItsBytes(String prefix) throws IOException {
-    String name = failReads(prefix);
+  /** A patch would give the document a sequence number that no retained commit has. */
+  @Test
+  void keepsAnUnreadableValueUntilItsReadsSucceed() throws IOException {
+    failReads("values");
+    directory.nanos = Nanos.ofSeconds(60);
+
+    assertThatThrownBy(store::pinLastCommit).isInstanceOf(ReadFailedException.class);
+
+    assertThat(listRetainedCommits()).isEmpty();
+    directory.unreadableByte = null;
+    assertThat(store.getDocument("damaged", true).source()).asString().isEqualTo(DAMAGED_SOURCE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An unreadable value is not recorded as lost, so it prevents every file copy.",
+      withExceptions = ReadFailedException.class)
+  void copiesAStoreWithAnUnreadableValue() throws IOException {
+    String name = failReads("values");
+    directory.nanos = Nanos.ofSeconds(60);
+
+    try (ShardStore.PinnedCommit commit = store.pinLastCommit()) {
+      assertThat(commit.listFiles()).noneMatch(file -> file.name().equals(name));
+    }
+  }
+
+  @Test
+  void recordsARecordAsLostForAFileCopyAndRetainsItsBytes() throws IOException {
+    String name = failReads("segment");
     assertThat(store.listDamagedDocuments()).isEqualTo(Map.of("damaged", 0L));
     directory.nanos = Nanos.ofSeconds(29);
     assertThatThrownBy(store::pinLastCommit).isInstanceOf(ReadFailedException.class);
@@ -103,7 +127,7 @@ class UnreadableLastCopyTest {
 
   @Test
   void recordsNothingWhileAWholeFileIsUnreadable() throws IOException {
-    String failingName = failReads("values");
+    String failingName = failReads("segment");
     directory.isUnreadable = (name, _) -> name.equals(failingName);
     directory.nanos = Nanos.ofSeconds(60);
 

@@ -18,6 +18,7 @@ import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
+import wulan.state.backup.BackupRun;
 import wulan.state.index.Alias;
 import wulan.state.index.IndexBlock;
 import wulan.state.index.IndexMetadata;
@@ -213,6 +214,7 @@ final class SwapTransitions {
             "index [" + index.name() + "] is part of another live reindex");
       }
     }
+    checkNoEarlierSnapshot(state, source.metadata());
     long version = state.version() + 1;
     long minTerm =
         PrimaryTerms.computeFirstTerm(source.findMaxPrimaryTerm(), scheduler.getWallMillis());
@@ -226,6 +228,27 @@ final class SwapTransitions {
                 .withOnlyStampedRecords(
                     Feature.STAMPED_INDICES.isEnabled(state.formatVersion())
                         && !source.mayHaveUnstampedRecords())));
+  }
+
+  /**
+   * Throws a 409 if a snapshot that began before {@code source} was filled still runs. It reads the
+   * phase {@link Phase#FILLED} at its end, and a new job would overwrite that.
+   */
+  private static void checkNoEarlierSnapshot(ClusterState state, IndexMetadata source) {
+    IndexSwap swap = source.swap();
+    for (BackupRun.Snapshot run : state.backups().listRuns(BackupRun.Snapshot.class)) {
+      if (swap != null
+          && swap.phase() == Phase.FILLED
+          && swap.version() > run.startVersion()
+          && run.indices().containsKey(source.uuid())) {
+        throw new WulanException(
+            409,
+            "illegal_state_exception",
+            ("snapshot [%s:%s] began before a live reindex had filled [%s]; start the next one when"
+                    + " that snapshot has ended")
+                .formatted(run.repository(), run.snapshotName(), source.name()));
+      }
+    }
   }
 
   /**

@@ -10,11 +10,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.engine.store.file.Pacer;
 import wulan.engine.store.file.SectionReader;
-import wulan.engine.store.file.StoreDirectory;
 import wulan.engine.store.file.StoreFiles;
 import wulan.engineapi.store.CorruptRecordException;
 import wulan.engineapi.store.LostDocumentException;
-import wulan.engineapi.store.ReadFailedException;
 
 /**
  * Copies the live values of some files into one new file, without decompressing them. Used once.
@@ -62,7 +60,7 @@ public final class ValueCompaction {
       long syncedLength = 0;
       for (LiveValue value : valuesById.values()) {
         pacer.paceBytes(2L * value.reference().frameLength()); // It is read and written.
-        copyValue(value, writer, files.getDirectory());
+        copyValue(value, writer);
         if (writer.getLength() - syncedLength >= SYNC_INTERVAL_BYTES) {
           syncedLength = writer.getLength();
           writer.syncFile();
@@ -73,28 +71,16 @@ public final class ValueCompaction {
     }
   }
 
-  private void copyValue(LiveValue value, ValueFileWriter writer, StoreDirectory directory)
-      throws IOException {
+  private void copyValue(LiveValue value, ValueFileWriter writer) throws IOException {
     ValueReference reference = value.reference();
     try {
       writer.addFrame(reference, value.file().readFrames(List.of(reference), value.documentId()));
-    } catch (CorruptRecordException | ReadFailedException exception) {
+    } catch (CorruptRecordException exception) {
       if (!recordsLosses && !(exception instanceof LostDocumentException)) {
         throw exception;
       }
-      byte[] frame =
-          directory
-              .getUnreadableRanges()
-              .readOrFillZeros(
-                  directory,
-                  value.file().getEntry().name(),
-                  reference.frameLength(),
-                  () -> value.file().readUnverifiedFrame(reference, value.documentId()));
-      if (ValueFile.isIntactFrame(reference, frame, 0)) {
-        writer.addFrame(reference, frame);
-        return;
-      }
-      writer.addLostFrame(reference, frame);
+      writer.addLostFrame(
+          reference, value.file().readUnverifiedFrame(reference, value.documentId()));
       LOGGER.error(
           "a value of document [{}] is lost; overwrite or delete the document", value.documentId());
     }

@@ -116,11 +116,6 @@ public final class ValueFile {
         ^ Long.hashCode(reference.id() * 0x9E3779B97F4A7C15L);
   }
 
-  static boolean isIntactFrame(ValueReference reference, byte[] bytes, int frameStart) {
-    return ByteBuffer.wrap(bytes).getInt(frameStart)
-        == computeChecksum(reference, bytes, frameStart);
-  }
-
   /** Describes the file as far as a commit can include it. */
   public ValueFileEntry getEntry() {
     return entry;
@@ -176,7 +171,7 @@ public final class ValueFile {
           file.readBytes(offset, references.stream().mapToInt(ValueReference::frameLength).sum());
       for (int index = 0, start = 0; index < references.size(); index++) {
         reference = references.get(index);
-        if (!isIntactFrame(reference, frames, start)) {
+        if (ByteBuffer.wrap(frames).getInt(start) != computeChecksum(reference, frames, start)) {
           throw new CorruptDataException(
               "the frame at offset %d fails its checksum in %s".formatted(offset + start, file));
         }
