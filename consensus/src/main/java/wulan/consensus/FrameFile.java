@@ -246,6 +246,7 @@ public final class FrameFile<T> {
     if (file != null) {
       file.close();
     }
+    disk.reclaimReplacedFile(getTemporaryName(), name);
     mirrored =
         mirroringEnabled
             && (mirrored

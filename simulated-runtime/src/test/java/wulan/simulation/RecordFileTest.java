@@ -27,6 +27,29 @@ class RecordFileTest {
   }
 
   @Test
+  void powerLossAtAnyStepKeepsTheReserveOfAFullDisk() throws IOException {
+    for (int run = 0; run < 600; run++) {
+      SimulatedDisk disk = new SimulatedDisk();
+      RecordFile<Counter> file = new RecordFile<>(disk.getRoot(), "counter", Counter.class);
+      writeCounter(file, 0);
+      writeCounter(file, 1);
+      disk.setFull(true);
+      disk.losePowerAfter(run % 60);
+      try {
+        for (long value = 2; ; value++) {
+          writeCounter(file, value);
+        }
+      } catch (SimulatedDisk.PowerLoss _) {
+        disk.losePower(new SplittableRandom(run));
+      }
+
+      file.writeRecord(new Counter(0));
+
+      assertThat(file.readRecord()).isEqualTo(new Counter(0));
+    }
+  }
+
+  @Test
   void powerLossAtAnyStepKeepsTheLastOrTheInterruptedValue() throws IOException {
     for (int run = 0; run < 600; run++) {
       SimulatedDisk disk = new SimulatedDisk();

@@ -1,6 +1,7 @@
 package wulan.runtime.disk;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import wulan.runtime.task.BlockingExecutor;
 
@@ -41,6 +42,31 @@ public interface Disk {
     if (replaces) {
       renameFile(linkName, temporaryName);
     }
+  }
+
+  /**
+   * Completes an {@link #exchangeFiles} that a crash has interrupted after its first rename, so
+   * that {@code temporaryName} has its space again. Call it before writing that file.
+   */
+  default void reclaimReplacedFile(String temporaryName, String name) throws IOException {
+    String linkName = name + ".old";
+    List<String> names = listFiles();
+    if (names.contains(temporaryName) || !names.contains(linkName) || !names.contains(name)) {
+      return;
+    }
+    try (DiskFile current = openFile(name);
+        DiskFile replaced = openFile(linkName)) {
+      // Only a difference proves that the link is not one to the current file.
+      int length = Math.toIntExact(current.getSize());
+      if (length == replaced.getSize()
+          && Arrays.equals(current.readBytes(0, length), replaced.readBytes(0, length))) {
+        return;
+      }
+    } catch (IOException _) {
+      return; // A new temporary file avoids the unreadable one.
+    }
+    syncDirectory();
+    renameFile(linkName, temporaryName);
   }
 
   /** Deletes a file if it exists. Durable after {@link #syncDirectory}. */

@@ -86,6 +86,7 @@ public final class RecordFile<T> {
         .put(encoded)
         .flip();
     int length = content.remaining();
+    disk.reclaimReplacedFile(name + TEMPORARY_SUFFIX, name);
     boolean reserved = disk.listFiles().contains(name + TEMPORARY_SUFFIX);
     try (DiskFile file = disk.openFile(name + TEMPORARY_SUFFIX)) {
       file.overwriteBlocks(0, content);
