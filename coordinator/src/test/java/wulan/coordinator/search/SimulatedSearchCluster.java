@@ -131,6 +131,7 @@ final class SimulatedSearchCluster {
     int fetchedCount;
     int readWaitCount;
     long copiedBytes;
+    boolean importsCopies;
 
     /** How long a search takes. */
     long searchNanos;
@@ -173,6 +174,11 @@ final class SimulatedSearchCluster {
               _ -> {});
       new ShardSearchService(
           runtime, this, this, this, new ShardSearchCounter(), () -> copiedBytes, _ -> {});
+    }
+
+    @Override
+    public boolean isImportingCopies() {
+      return importsCopies;
     }
 
     @Override

@@ -112,6 +112,14 @@ public interface NodeSearcher {
   default void alignReaders(List<Shard> shards) {}
 
   /**
+   * Returns whether open copies wait for their import into a shared index. Until then, searching
+   * them takes several times the CPU time. Never blocks.
+   */
+  default boolean isImportingCopies() {
+    return false;
+  }
+
+  /**
    * Returns a reader of the shard's copy, at or past the shard's own reader, that costs little heap
    * when it is kept for minutes. The caller releases both.
    */

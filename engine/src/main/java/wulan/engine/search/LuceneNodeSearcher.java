@@ -175,6 +175,11 @@ public final class LuceneNodeSearcher implements NodeSearcher {
     warmer.warmCopy(this, shardId, index);
   }
 
+  @Override
+  public boolean isImportingCopies() {
+    return snapshots.isImportingCopies();
+  }
+
   static ShardSnapshot getSnapshot(Shard shard) {
     return SnapshotReader.getReader(shard).snapshot();
   }

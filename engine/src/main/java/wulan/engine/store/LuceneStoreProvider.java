@@ -170,6 +170,11 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
     return sharedIndexes.findIndex(index);
   }
 
+  @Override
+  public boolean isImportingCopies() {
+    return sharedIndexes.isImportingCopies();
+  }
+
   /**
    * Sets what runs on the opening thread before a copy serves, if its searches would read the disk.
    */

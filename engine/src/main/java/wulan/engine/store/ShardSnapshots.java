@@ -31,5 +31,8 @@ public interface ShardSnapshots {
   /** Returns null if no copy of {@code index} is open. Never blocks. */
   @Nullable SharedIndex findSharedIndex(IndexUuid index);
 
+  /** Returns whether an open store waits for its import into a shared index. Never blocks. */
+  boolean isImportingCopies();
+
   VectorClusters getVectorClusters();
 }

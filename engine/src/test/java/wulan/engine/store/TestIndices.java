@@ -37,6 +37,7 @@ import wulan.engineapi.store.StoreFile;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
 import wulan.runtime.budget.BackgroundBudget;
+import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.network.ByteChunk;
 import wulan.state.index.IndexMetadata;
 import wulan.state.mapping.Mapping;
@@ -109,10 +110,15 @@ public final class TestIndices {
   }
 
   private static StoreMaintenance createMaintenance(IntSupplier formatVersion) {
+    return createMaintenance(formatVersion, new BackgroundBudget(System::nanoTime));
+  }
+
+  private static StoreMaintenance createMaintenance(
+      IntSupplier formatVersion, BackgroundBudget budget) {
     return new StoreMaintenance(
         new StoreLimits(512 << 20, 64 << 20, 2048, 2048, 256 << 20, VALUE_FILE_BYTES),
         formatVersion,
-        new BackgroundBudget(System::nanoTime));
+        budget);
   }
 
   /** Returns a provider whose shared indexes have {@code limits}, and their own directory. */
@@ -129,6 +135,15 @@ public final class TestIndices {
         StoreDirectory::new,
         limits,
         sharedDirectoryFactory);
+  }
+
+  /** Returns a provider whose background work is paced by {@code budget}. */
+  public static LuceneStoreProvider createProvider(
+      Path root, IndexSchemas schemas, SharedLimits limits, BackgroundBudget budget)
+      throws IOException {
+    StoreMaintenance maintenance = createMaintenance(FormatVersions::getLatest, budget);
+    return new LuceneStoreProvider(
+        root, schemas, maintenance, StoreDirectory::new, limits, StoreDirectory::new);
   }
 
   /** Returns a provider of a node whose cluster has {@code formatVersion}. */

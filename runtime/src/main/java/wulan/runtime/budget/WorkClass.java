@@ -10,13 +10,13 @@ public enum WorkClass {
   URGENT,
   /** Flushes, commits and the short merges that follow them. They wait only for CPU time. */
   FLUSH,
-  /** Merges, and the garbage collection of value files. */
+  /** Merges, the imports that searches need, and the garbage collection of value files. */
   MERGE,
   /** Moves of copies, and snapshots. */
   TRANSFER,
   /** Work that only makes later searches faster, such as reordering a segment. */
   OPTIMIZATION,
-  /** The merges of shared indexes, while they keep up with the writes. */
+  /** The merges of shared indexes, while they keep up with the writes, and the imports that no search needs. */
   ROUTINE_MERGE,
   /** The same for their members, whose segments only writes and fetches visit. */
   MEMBER_MERGE,

@@ -97,6 +97,7 @@ public final class SearchMessages {
    * @param stateVersion the version of the cluster state whose mappings the search has used, or 0
    * @param queueNanos the longest time that one of its tasks has waited for a thread, plus the lag
    *     of its search loop
+   * @param importsCopies see {@link wulan.engineapi.search.NodeSearcher#isImportingCopies}
    */
   @TypeId(712)
   public record ShardsResponse(
@@ -106,7 +107,8 @@ public final class SearchMessages {
       long serviceNanos,
       boolean copiesFiles,
       @Since(value = 3, droppable = true) long stateVersion,
-      @Since(value = 4, droppable = true) long queueNanos)
+      @Since(value = 4, droppable = true) long queueNanos,
+      @Since(value = 5, droppable = true) boolean importsCopies)
       implements Message {}
 
   public sealed interface ShardsResult {}

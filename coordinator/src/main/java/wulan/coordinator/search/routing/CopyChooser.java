@@ -44,8 +44,9 @@ public final class CopyChooser {
   private static final int INELIGIBLE = Integer.MAX_VALUE;
 
   private static final int COLD_PENALTY = 1;
-  private static final int AVOIDED_PENALTY = 4;
-  private static final int UNAVAILABLE_PENALTY = 5;
+  private static final int IMPORT_PENALTY = 2;
+  private static final int AVOIDED_PENALTY = 8;
+  private static final int UNAVAILABLE_PENALTY = 9;
 
   private final SearchServices services;
   private final SearchTargets targets;
@@ -77,7 +78,7 @@ public final class CopyChooser {
 
   /**
    * Returns the nodes of the best copies outside {@code triedPeers}: responsive ones, then those of
-   * the preference, then warm ones. The result is empty if no copy is left.
+   * the preference, then imported ones, then warm ones. The result is empty if no copy is left.
    */
   public List<SearchPeer> listCandidates(
       SearchTargets.Shard shard, List<SearchPeer> triedPeers, long nowNanos) {
@@ -304,9 +305,10 @@ public final class CopyChooser {
       return INELIGIBLE;
     }
     SearchPeer peer = copy.peer();
-    return (peer == preferredPeer ? 0 : 8)
+    return (peer == preferredPeer ? 0 : 16)
         + (checkAvoided(peer, nowNanos) ? AVOIDED_PENALTY : 0)
-        + (isPreferred(copy) ? 0 : 2)
+        + (isPreferred(copy) ? 0 : 4)
+ + (copy.awaitsImport() ? IMPORT_PENALTY : 0)
         + computeColdPenalty(peer, nowNanos);
   }
 

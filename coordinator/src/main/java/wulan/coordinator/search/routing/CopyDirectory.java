@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,21 +29,43 @@ import wulan.state.shard.ShardRouting;
  * The active copies of each shard, cached until the routing or the nodes change. Search loop only.
  */
 public final class CopyDirectory {
-  /** A copy that is in sync in the process of {@code peer}. */
-  record Copy(SearchPeer peer, boolean primary) {}
+  /**
+   * A copy that is in sync in the process of {@code peer}.
+   *
+   * @param activeNanos when a layout first had the copy, or {@link #INITIALLY_ACTIVE}
+   * @param awaitsImport as {@link SearchPeer#isImportingSince} when the layout was built
+   */
+  record Copy(SearchPeer peer, boolean primary, long activeNanos, boolean awaitsImport) {}
 
   /** Copies of one shard, and their nodes in the same order. */
   record ShardCopies(List<Copy> copies, List<SearchPeer> peers) {
     ShardCopies(List<Copy> copies) {
       this(List.copyOf(copies), copies.stream().map(Copy::peer).toList());
     }
+
+    /** Returns the nodes of the copies that await no import, or all if there is no such copy. */
+    List<SearchPeer> listImportedPeers() {
+      if (copies.stream().map(Copy::awaitsImport).distinct().count() < 2) {
+        return peers;
+      }
+      return copies.stream().filter(copy -> !copy.awaitsImport()).map(Copy::peer).toList();
+    }
+
+    long getActiveNanos(SearchPeer peer, long defaultNanos) {
+      int index = peers.indexOf(peer);
+      return index < 0 ? defaultNanos : copies.get(index).activeNanos();
+    }
   }
 
-  /** {@code changedNodeIds} are the nodes that have changed since the layout was built. */
+  /**
+   * @param newCopies one copy of each node that has not yet reported its copies as imported
+   * @param changedNodeIds the nodes that have changed since the layout was built
+   */
   private record Layout(
       IndexState index,
       List<ShardCopies> copiesByShard,
       ExactCovers covers,
+      List<Copy> newCopies,
       Set<NodeId> changedNodeIds) {
     /** Returns the copies of {@code shard} if they are still valid for {@code routing}. */
     @Nullable ShardCopies findValidCopies(int shard, ShardRouting routing) {
@@ -60,6 +83,9 @@ public final class CopyDirectory {
 
   /** After more changes of nodes than this, a layout is dropped, which bounds its heap. */
   private static final int MAX_CHANGED_NODE_COUNT = 64;
+
+  /** The activation time of the copies of an index's first layout, which count as imported. */
+  private static final long INITIALLY_ACTIVE = Long.MIN_VALUE;
 
   private final NodeId localNodeId;
   private final ClusterView clusterView;
@@ -106,11 +132,25 @@ public final class CopyDirectory {
       return null;
     }
     Layout layout = layouts.get(uuid);
+    if (layout != null && !layout.newCopies().isEmpty()) {
+      recordChangedImports(layout);
+    }
     if (layout == null || layout.index() != index || !layout.changedNodeIds().isEmpty()) {
       layout = createLayout(index, layout);
       layouts.put(uuid, layout);
     }
     return layout;
+  }
+
+  private void recordChangedImports(Layout layout) {
+    long nowNanos = scheduler.getNanos();
+    for (Copy copy : layout.newCopies()) {
+      SearchPeer peer = copy.peer();
+      if (peer.hasImportedSince(copy.activeNanos())
+          || peer.isImportingSince(copy.activeNanos(), nowNanos) != copy.awaitsImport()) {
+        layout.changedNodeIds().add(peer.getNode().getId());
+      }
+    }
   }
 
   private Layout createLayout(IndexState index, @Nullable Layout previous) {
@@ -120,20 +160,32 @@ public final class CopyDirectory {
       ShardCopies copies =
           previous == null ? null : previous.findValidCopies(copiesByShard.size(), routing);
       if (copies == null) {
-        copies = new ShardCopies(listActiveCopies(routing));
+        ShardCopies oldCopies =
+            previous == null ? null : previous.copiesByShard().get(copiesByShard.size());
+        copies = new ShardCopies(listActiveCopies(routing, oldCopies));
         hasSamePeers &=
-            previous != null
-                && copies
-                    .peers()
-                    .equals(previous.copiesByShard().get(copiesByShard.size()).peers());
+            oldCopies != null && copies.listImportedPeers().equals(oldCopies.listImportedPeers());
       }
       copiesByShard.add(copies);
     }
     ExactCovers covers =
         previous != null && hasSamePeers
             ? previous.covers()
-            : new ExactCovers(copiesByShard.stream().map(ShardCopies::peers).toList());
-    return new Layout(index, copiesByShard, covers, new HashSet<>());
+            : new ExactCovers(copiesByShard.stream().map(ShardCopies::listImportedPeers).toList());
+    return new Layout(index, copiesByShard, covers, listNewCopies(copiesByShard), new HashSet<>());
+  }
+
+  /** A node's first new copy stands for the others, because its reports apply to all of them. */
+  private static List<Copy> listNewCopies(List<ShardCopies> copiesByShard) {
+    Map<SearchPeer, Copy> copiesByPeer = new LinkedHashMap<>();
+    for (ShardCopies shardCopies : copiesByShard) {
+      for (Copy copy : shardCopies.copies()) {
+        if (!copy.peer().hasImportedSince(copy.activeNanos())) {
+          copiesByPeer.putIfAbsent(copy.peer(), copy);
+        }
+      }
+    }
+    return List.copyOf(copiesByPeer.values());
   }
 
   /** Returns whether the latest state has the process of {@code peer} online. */
@@ -156,7 +208,7 @@ public final class CopyDirectory {
       if (node != null && !node.online() && copy.isVerifiedIn(node.identity().bootId())) {
         copies.add(
             new Copy(
-                offlinePeers.getPeer(node), copy.allocationId() == routing.primaryAllocationId()));
+                offlinePeers.getPeer(node), copy.allocationId() == routing.primaryAllocationId(), INITIALLY_ACTIVE, false));
       }
     }
     return copies;
@@ -266,12 +318,16 @@ public final class CopyDirectory {
     return peer;
   }
 
-  private List<Copy> listActiveCopies(ShardRouting routing) {
+  /** {@code oldCopies} are those of the previous layout, or null if there is none. */
+  private List<Copy> listActiveCopies(ShardRouting routing, @Nullable ShardCopies oldCopies) {
+    long nowNanos = scheduler.getNanos();
     List<Copy> copies = new ArrayList<>();
     for (ShardCopy copy : routing.copies()) {
       if (copy.isActive(state)) {
         SearchPeer peer = peers.computeIfAbsent(copy.nodeId(), this::createPeer);
-        copies.add(new Copy(peer, copy.allocationId() == routing.primaryAllocationId()));
+        long activeNanos =
+            oldCopies == null ? INITIALLY_ACTIVE : oldCopies.getActiveNanos(peer, nowNanos);
+        copies.add(new Copy(peer, copy.allocationId() == routing.primaryAllocationId(), activeNanos, peer.isImportingSince(activeNanos, nowNanos)));
       }
     }
     return copies;

@@ -59,6 +59,8 @@ public final class SearchPeer {
   private long stallAvoidanceEndNanos;
   private long slowStartEndNanos;
   private long copyingEndNanos;
+  private long importingEndNanos;
+  private long importedNanos;
   private long congestionNanos;
   private double congestion;
 
@@ -90,6 +92,20 @@ public final class SearchPeer {
         ? Math.min(
             share, 1 - (1 - INITIAL_SHARE) * (slowStartEndNanos - nowNanos) / SLOW_START_NANOS)
         : share;
+  }
+
+  /** Returns whether the node has reported after {@code activeNanos} that it imports no copy. */
+  boolean hasImportedSince(long activeNanos) {
+    return importedNanos > activeNanos;
+  }
+
+  /**
+   * Returns whether every report after {@code activeNanos} has had an import, and the last one is
+   * recent. So a node's new copies enter the searches together, which suits its shared index: that
+   * is fast only for subsets of its shards that recur.
+   */
+  boolean isImportingSince(long activeNanos, long nowNanos) {
+    return nowNanos < importingEndNanos && !hasImportedSince(activeNanos);
   }
 
   HostDelay getHostDelay() {
@@ -141,6 +157,12 @@ public final class SearchPeer {
       SearchMessages.ShardsResponse response, long delayNanos, long nowNanos) {
     queueLength = response.queueLength();
     copyingEndNanos = response.copiesFiles() ? nowNanos + COPYING_REPORT_LIFETIME_NANOS : 0;
+    if (response.importsCopies()) {
+      importingEndNanos = nowNanos + COPYING_REPORT_LIFETIME_NANOS;
+    } else {
+      importingEndNanos = 0;
+      importedNanos = nowNanos;
+    }
     hostDelay.recordDelay(delayNanos, nowNanos);
     // A pause of this process delays responses too, but no search observes the silence then.
     long stallNanos = Math.min(delayNanos, lastAvoidedNanos - firstAvoidedNanos);

@@ -481,7 +481,8 @@ public final class ShardSearchService {
               readWaitNanos + work.getRunNanos(),
               isCopyingFiles(),
               stateVersion,
-              work.getQueueNanos() + (local ? 0 : lane.lagMeter().sampleBacklogNanos())));
+              work.getQueueNanos() + (local ? 0 : lane.lagMeter().sampleBacklogNanos()),
+ searcher.isImportingCopies()));
     }
 
     private void failExecution(WulanException failure) {

@@ -87,6 +87,9 @@ public final class SharedIndex {
       feed.setCovered(
           feed.isMember() || ((requested || returning) && importDelay.isOver(node.getTick())),
           !returning && !feed.isImported());
+      if (feed.isAwaitingImport()) {
+        node.recordUnimportedCopy();
+      }
     }
 
     @Override
@@ -197,6 +200,9 @@ public final class SharedIndex {
       LocalShard shard = shardsByFeed.get(feed);
       if (shard != null && !shard.requested) {
         shard.requested = true;
+      }
+      if (feed.isCovered()) {
+        node.recordAwaitedImport();
       }
     }
     if (feeds.size() > 1) {
@@ -349,9 +355,6 @@ public final class SharedIndex {
     if (current != null) {
       for (LocalShard shard : shardsByFeed.values()) {
         shard.updateCoverage(current);
-      }
-      if (!listDueShards(current).isEmpty()) {
-        node.recordWaitingImport();
       }
       scheduleSmallImport(current);
       boolean isIdle = node.getTick() - lastWriteTick >= WRITE_IDLE_TICK_COUNT;

@@ -116,7 +116,8 @@ public final class SharedIndexes implements Closeable {
   private volatile LongSupplier lowWatermarkReserve = () -> 0;
   private volatile boolean enabled = true;
   private volatile long tick;
-  private volatile long waitingImportTick = Long.MIN_VALUE;
+  private volatile long awaitedImportTick = Long.MIN_VALUE;
+  private volatile long unimportedCopyTick = Long.MIN_VALUE;
   private volatile int builtIndexCount;
 
   /** Starts to restore the indexes that an earlier process has left in {@code files}. */
@@ -220,13 +221,25 @@ public final class SharedIndexes implements Closeable {
     return indexesByUuid.values().stream().anyMatch(SharedIndex::hasReturningShard);
   }
 
-  /** Records that a shard is due for an import at this tick. */
-  void recordWaitingImport() {
-    waitingImportTick = tick;
+  /** Returns whether an open store has waited for its import at the last tick, or since then. */
+  public boolean isImportingCopies() {
+    return unimportedCopyTick >= tick - 1;
   }
 
-  boolean hasWaitingImport() {
-    return waitingImportTick >= tick - 1;
+  /** Records that a store waits for its import, or is being imported, at this tick. */
+  void recordUnimportedCopy() {
+    unimportedCopyTick = tick;
+  }
+
+  /** Records that a search has needed a shard before the end of its import. */
+  void recordAwaitedImport() {
+    if (awaitedImportTick != tick) {
+      awaitedImportTick = tick;
+    }
+  }
+
+  boolean hasAwaitedImport() {
+    return awaitedImportTick >= tick - 1;
   }
 
   boolean isRestoring() {

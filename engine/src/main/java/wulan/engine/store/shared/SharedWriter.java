@@ -29,7 +29,7 @@ record SharedWriter(
   /** A state with more segments shows that its merges have fallen behind the writes. */
   private static final int MAX_SEGMENT_COUNT = 24;
 
-  /** With more, or while an import waits, routine merges get the whole background budget. */
+  /** With more, or while searches need an import, routine work gets the whole background budget. */
   private static final int MAX_ROUTINE_SEGMENT_COUNT = 12;
 
   /** Starts a new tail. It inverts the previous one, which a selector reads under the monitor. */
@@ -179,7 +179,7 @@ record SharedWriter(
       return WorkClass.MERGE;
     }
     return workClass == WorkClass.ROUTINE_MERGE
-            && (segmentCount > MAX_ROUTINE_SEGMENT_COUNT || node.hasWaitingImport())
+            && (segmentCount > MAX_ROUTINE_SEGMENT_COUNT || node.hasAwaitedImport())
         ? WorkClass.MERGE
         : workClass;
   }
