@@ -61,7 +61,7 @@ final class PathPatterns {
     int length = path.length();
     for (String pattern : patterns) {
       int wildcardIndex = pattern.indexOf('*');
-      if (wildcardIndex >= 0 && wildcardIndex <= length
+      if ((wildcardIndex >= 0 && wildcardIndex <= length)
           ? hasText(path, 0, pattern, 0, wildcardIndex)
           : length == 0
               || (pattern.startsWith(".", length) && hasText(path, 0, pattern, 0, length))) {
