@@ -16,6 +16,7 @@ Each row is one run from the same files. The host stole different amounts, so on
 | code | stolen cores of 8 | search p99 before and during the rebuild, ms | refused during it, and in the next 30 s | searches' cores in those 30 s | profile samples on the shards' own indexes, and on shared ones |
 |---|---|---|---|---|---|
 | before | 0.6 | 116; 2,007 | 10,407; about 3,000 | 3.6 to 4.0 | 2,177 and 2,377, on the search threads |
+| before, again | 0.4 | 99; 1,638 | 6,328; about 700 | 3.0 to 3.5 | |
 | the routing | 1.0 | 418; 1,606 | 2,633; 0 | 1.9 to 2.1 | 490 and 2,398 |
 | and routine imports | 0.3 | 68; 188 | 0; 0 | 1.7 to 2.0 | 39 and 1,359 |
 | and a report that can follow the activation | 2.0 | 410; 1,851 | 7,078; about 3,000 | 1.8 to 2.1 | |

@@ -16,7 +16,10 @@ public enum WorkClass {
   TRANSFER,
   /** Work that only makes later searches faster, such as reordering a segment. */
   OPTIMIZATION,
-  /** The merges of shared indexes, while they keep up with the writes, and the imports that no search needs. */
+  /**
+   * The merges of shared indexes, while they keep up with the writes, and the imports that no
+   * search needs.
+   */
   ROUTINE_MERGE,
   /** The same for their members, whose segments only writes and fetches visit. */
   MEMBER_MERGE,

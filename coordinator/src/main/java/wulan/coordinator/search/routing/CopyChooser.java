@@ -308,7 +308,7 @@ public final class CopyChooser {
     return (peer == preferredPeer ? 0 : 16)
         + (checkAvoided(peer, nowNanos) ? AVOIDED_PENALTY : 0)
         + (isPreferred(copy) ? 0 : 4)
- + (copy.awaitsImport() ? IMPORT_PENALTY : 0)
+        + (copy.awaitsImport() ? IMPORT_PENALTY : 0)
         + computeColdPenalty(peer, nowNanos);
   }
 

@@ -208,7 +208,10 @@ public final class CopyDirectory {
       if (node != null && !node.online() && copy.isVerifiedIn(node.identity().bootId())) {
         copies.add(
             new Copy(
-                offlinePeers.getPeer(node), copy.allocationId() == routing.primaryAllocationId(), INITIALLY_ACTIVE, false));
+                offlinePeers.getPeer(node),
+                copy.allocationId() == routing.primaryAllocationId(),
+                INITIALLY_ACTIVE,
+                false));
       }
     }
     return copies;
@@ -327,7 +330,12 @@ public final class CopyDirectory {
         SearchPeer peer = peers.computeIfAbsent(copy.nodeId(), this::createPeer);
         long activeNanos =
             oldCopies == null ? INITIALLY_ACTIVE : oldCopies.getActiveNanos(peer, nowNanos);
-        copies.add(new Copy(peer, copy.allocationId() == routing.primaryAllocationId(), activeNanos, peer.isImportingSince(activeNanos, nowNanos)));
+        copies.add(
+            new Copy(
+                peer,
+                copy.allocationId() == routing.primaryAllocationId(),
+                activeNanos,
+                peer.isImportingSince(activeNanos, nowNanos)));
       }
     }
     return copies;

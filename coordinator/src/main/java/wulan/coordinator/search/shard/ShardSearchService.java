@@ -482,7 +482,7 @@ public final class ShardSearchService {
               isCopyingFiles(),
               stateVersion,
               work.getQueueNanos() + (local ? 0 : lane.lagMeter().sampleBacklogNanos()),
- searcher.isImportingCopies()));
+              searcher.isImportingCopies()));
     }
 
     private void failExecution(WulanException failure) {

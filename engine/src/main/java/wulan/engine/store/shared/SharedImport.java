@@ -84,7 +84,9 @@ final class SharedImport implements Closeable {
       // Until then, most searches take several times their CPU time on the shards. A smaller
       // import is routine while the searches use other copies of its shards.
       batch.writeFile(
-          writer.state().getServedCount() < candidates.size() ? WorkClass.URGENT : WorkClass.ROUTINE_MERGE);
+          writer.state().getServedCount() < candidates.size()
+              ? WorkClass.URGENT
+              : WorkClass.ROUTINE_MERGE);
       return batch.hasServedMember;
     } catch (IOException | RuntimeException exception) {
       if (writer.state().isOpen()) {
