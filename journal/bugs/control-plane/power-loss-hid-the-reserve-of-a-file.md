@@ -8,4 +8,4 @@
 
 **Cost.** A rewrite lists its directory once more. That was not measured.
 
-**Test.** `RecordFileTest.powerLossAtAnyStepKeepsTheReserveOfAFullDisk` fails without the fix.
+**Test.** `RecordFileTest.powerLossAtAnyStepKeepsTheReserveOfAFullDisk` fails without the fix. The tester's script passes, with another fix that syncs the directory after a rewrite.

@@ -8,4 +8,4 @@
 
 **Cost.** That job has to wait for the snapshot.
 
-**Test.** `AbandonedDestinationTest.secondLiveReindexWaitsForASnapshotThatPrecedesTheFirst`.
+**Test.** `AbandonedDestinationTest.secondLiveReindexWaitsForASnapshotThatPrecedesTheFirst`. The second job of the tester's script is now a 409.
