@@ -1,11 +1,17 @@
-# An unreadable document on a last copy prevented every new replica (R36)
+# An unreadable document on a last copy prevents every new replica (R36, open)
 
 - **Found by:** a review of the project's records.
-- **How it showed:** Each file copy failed on the bad sector, so the shard kept one copy on a failing disk until the documents in that sector were overwritten.
-- **Cause:** Only corrupt documents were recorded as lost. A read error can end, so recording it would have discarded bytes that can be intact.
-- **Fix:** After reads of a file have failed for 30 s, a file copy first links the last commit into `retained-ID/`, and then rewrites the file with the unreadable frames as lost ones. The [repair](copies-did-not-repair-each-other.md) reads the retained commit, so the documents return if the error ends. The links are deleted at the first commit without a lost document.
-  A file whose first and last bytes are both unreadable is not rewritten, because an outage of the disk would otherwise turn all documents into lost ones.
-- **Undone for large values:** An independent tester let a value's sector fail for 40 s, and changed the listing's price. That patch kept the lost value under a new sequence number, which no retained commit has, so the intact value never returned.
-  Refusing such a patch would miss one between the commit and the rewrite, and a repair of single values was not built. So only records, which no patch can read, are recorded as lost. `keepsAnUnreadableValueUntilItsReadsSucceed` shows that, and `copiesAStoreWithAnUnreadableValue` is expected to fail.
-- **Cost:** The retained commit takes up to the size of the shard once merges have replaced its files. The rewrite repeats the failing read for each record of the sector. In one run on real processes with a sector of records that returned `EIO`, the replica was active after about 25 s. Before the fix, there was none after 100 s.
-- **Tests:** `UnreadableLastCopyTest`. It replaces an expected failure that required the loss to be recorded at the first failed read, and that also made the segment's index unreadable.
+- **How it shows:** Each file copy fails on the bad sector, so the shard keeps one copy on a failing disk until the documents in that sector are overwritten.
+- **Cause:** Only corrupt documents are recorded as lost. A read error can end, so recording it would discard bytes that can be intact.
+- **Narrowed:** The [repair](copies-did-not-repair-each-other.md) takes such a document from any other node that has it.
+- **Tried, and undone (f505af94):** After reads of a file had failed for 30 s, a file copy linked the last commit into a directory of its own, and rewrote the file with the unreadable frames as lost ones. The repair read that commit, so the documents were meant to return when the error ended.
+  A replica was then active after about 25 s, against none after 100 s. But an independent tester showed three ways in which 40 s of `EIO` lost intact data, all of which the earlier code survives:
+
+  | trigger | why nothing returned |
+  |---|---|
+  | A partial update kept a lost large value. | The document had a new sequence number, which the retained commit lacked. |
+  | The sector had tombstones of a segment without parity. | Only documents were repaired, so 137 deleted IDs were a 500 on every copy. |
+  | The index had a write block, or failed over before the finalization. | The repair is a write, and reads other nodes only after the finalization. |
+
+  A shard without a replica is the lesser harm. A further attempt must leave the primary's files as they are, and give the losses only to the new replica.
+- **Tests:** `UnreadableLastCopyTest.copiesTheOtherDocuments` is expected to fail. `keepsItUntilItsReadsSucceed` shows that nothing is discarded.

@@ -226,8 +226,7 @@ public interface ShardStore extends Closeable {
 
   /**
    * First rewrites the files that are known to fail their checksums. A sole copy records their
-   * corrupt documents as lost, and those that have been unreadable for 30 s; see {@link
-   * LostDocumentException}. Any other copy then throws.
+   * corrupt documents as lost; see {@link LostDocumentException}. Any other copy then throws.
    */
   PinnedCommit pinLastCommit() throws IOException;
 

@@ -3,9 +3,7 @@ package wulan.engine.store;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -165,14 +163,6 @@ final class CommitFiles {
       names.forEach(files::releaseFile);
       throw exception;
     }
-  }
-
-  /** Links the files of the last commit into the directory {@code target}; returns their names. */
-  synchronized List<String> linkLastCommit(Path target) throws IOException {
-    for (String name : lastFileNames) {
-      Files.createLink(target.resolve(name), directory.getPath().resolve(name));
-    }
-    return lastFileNames;
   }
 
   List<String> getLastFileNames() {

@@ -46,7 +46,6 @@ public final class LuceneShardStore implements ShardStore {
   private final StoreState state;
   private final StoreHealth health;
   private final LostDocuments lostDocuments;
-  private final RetainedCommits retainedCommits;
   private final RecordLookup lookup;
   private final RetentionLeases leases = new RetentionLeases();
   private final FilterStatistics filterStatistics =
@@ -92,7 +91,6 @@ public final class LuceneShardStore implements ShardStore {
     }
     health = state.getHealth();
     lostDocuments = new LostDocuments(state);
-    retainedCommits = new RetainedCommits(files.getDirectory(), state, commits, lostDocuments);
     lookup = new RecordLookup(state);
     TailUsage usage = nodeMaintenance.createUsage();
     compactor =
@@ -113,7 +111,6 @@ public final class LuceneShardStore implements ShardStore {
             commits,
             compactor,
             collector,
-            retainedCommits,
             nodeMaintenance.getBudget(),
             this::commitRepair);
     maintenance =
@@ -252,9 +249,7 @@ public final class LuceneShardStore implements ShardStore {
 
   @Override
   public Commit commitStore(Supplier<byte[]> metadata) throws IOException {
-    Commit commit = committer.commitStore(metadata);
-    retainedCommits.deleteObsoleteCommits();
-    return commit;
+    return committer.commitStore(metadata);
   }
 
   @Override

@@ -11,7 +11,6 @@ import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
@@ -306,10 +305,7 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
   @Override
   public @Nullable Operation findIntactDocument(ShardId shardId, String id, long seqNo)
       throws IOException {
-    ShardDirectory shardDirectory = resolveShard(shardId);
-    List<Path> commitPaths = new ArrayList<>(shardDirectory.listRetainedCommits());
     LuceneShardStore store = openStores.get(shardId);
-    Path storePath = shardDirectory.findStorePath();
     if (store != null) {
       try {
         Operation latest = store.readOperation(id, ValueSelector.ALL);
@@ -320,14 +316,8 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
         // The last commit can have the input of a merge whose result is damaged.
       }
     }
-    if (storePath != null) {
-      commitPaths.add(storePath);
-    }
-    return commitPaths.stream()
-        .map(path -> CommitLookup.findDocument(path, cache, id, seqNo))
-        .filter(Objects::nonNull)
-        .findFirst()
-        .orElse(null);
+    Path storePath = resolveShard(shardId).findStorePath();
+    return storePath == null ? null : CommitLookup.findDocument(storePath, cache, id, seqNo);
   }
 
   private List<OrderInheritance.Model> listOrderModels(ShardId shardId) {

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.lucene.util.IOConsumer;
@@ -237,13 +236,8 @@ final class SegmentCompactor {
 
   /** Replaces one damaged segment; see {@link SegmentCopier}. Returns false if there is none. */
   boolean copyDamagedSegment() throws IOException {
-    return copySegment(segment -> segment.getDamage() != null);
-  }
-
-  /** Like {@link #copyDamagedSegment}, for a segment that {@code needsCopy}. */
-  boolean copySegment(Predicate<DiskSegment> needsCopy) throws IOException {
     return rewriteSegments(
-        views -> selectCopiedSegment(views, needsCopy),
+        SegmentCompactor::selectDamagedSegment,
         (checkpoint, range) -> {
           SegmentView input = checkpoint.views().get(range.from());
           files.checkFreeSpace(input.content().sizeBytes() / 4 * 5, "a copy of a segment");
@@ -257,11 +251,10 @@ final class SegmentCompactor {
         });
   }
 
-  private static @Nullable Range selectCopiedSegment(
-      List<SegmentView> views, Predicate<DiskSegment> needsCopy) {
+  private static @Nullable Range selectDamagedSegment(List<SegmentView> views) {
     for (int index = 0; index < views.size(); index++) {
       DiskSegment segment = (DiskSegment) views.get(index).segment();
-      if (needsCopy.test(segment) && !segment.isLayout2()) {
+      if (segment.getDamage() != null && !segment.isLayout2()) {
         return new Range(index, index + 1);
       }
     }

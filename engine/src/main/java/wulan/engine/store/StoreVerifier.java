@@ -3,11 +3,8 @@ package wulan.engine.store;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IORunnable;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +20,6 @@ import wulan.engine.store.segment.SegmentView;
 import wulan.engine.store.transfer.VerifiedFiles;
 import wulan.engine.store.value.ValueFile;
 import wulan.engineapi.store.CorruptRecordException;
-import wulan.engineapi.store.ReadFailedException;
 import wulan.engineapi.store.StoreFile;
 import wulan.runtime.budget.BackgroundBudget;
 import wulan.runtime.budget.WorkClass;
@@ -42,7 +38,6 @@ record StoreVerifier(
     CommitFiles commits,
     SegmentCompactor compactor,
     ValueCollector collector,
-    RetainedCommits retainedCommits,
     BackgroundBudget budget,
     IORunnable recommit) {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreVerifier.class);
@@ -79,23 +74,15 @@ record StoreVerifier(
   }
 
   /**
-   * Makes the files readable and match their checksums again. Throws if a live document is corrupt
-   * or unreadable, unless {@code lossPolicy} records it as lost. An unreadable one is recorded only
-   * once its read error is persistent.
+   * Makes the files readable and match their checksums again. Throws if a live document is
+   * unreadable, or if it is corrupt and {@code lossPolicy} does not record it as lost.
    */
   void rewriteDamagedFiles(LossPolicy lossPolicy) throws IOException {
     boolean recordsLosses = lossPolicy == LossPolicy.ALL;
     directory.getUnreadableRanges().retryReads(directory);
     if (directory.getUnreadableRanges().findDescription() != null) {
-      try {
-        while (rewriteSegment(lossPolicy, DiskSegment::hasUnreadableRange)) {
-          recommit.run();
-        }
-      } catch (ReadFailedException exception) {
-        if (!recordsLosses || listPersistentlyUnreadableSegments().isEmpty()) {
-          throw exception;
-        }
-        retainedCommits.retainLastCommit(this::recordUnreadableDocuments);
+      while (rewriteSegment(lossPolicy, DiskSegment::hasUnreadableRange)) {
+        recommit.run();
       }
       collector.rewriteUnreadableFiles(createPacer(WorkClass.URGENT));
       recommit.run();
@@ -107,28 +94,6 @@ record StoreVerifier(
           && state.peekSegments().findDamage() != null) {
         throw new CorruptRecordException(damage);
       }
-    }
-  }
-
-  private Set<String> listPersistentlyUnreadableSegments() {
-    return state.peekSegments().getSegments().stream()
-        .filter(DiskSegment.class::isInstance)
-        .map(segment -> ((DiskSegment) segment).getName())
-        .filter(commits.getLastFileNames()::contains)
-        .filter(name -> directory.getUnreadableRanges().isPersistent(directory, name))
-        .collect(Collectors.toUnmodifiableSet());
-  }
-
-  private void recordUnreadableDocuments(List<String> retainedNames) throws IOException {
-    Set<String> names = new HashSet<>(listPersistentlyUnreadableSegments());
-    names.retainAll(retainedNames);
-    directory.getUnreadableRanges().setZeroFilledFiles(names);
-    try {
-      while (compactor.copySegment(segment -> names.contains(segment.getName()))) {
-        recommit.run();
-      }
-    } finally {
-      directory.getUnreadableRanges().setZeroFilledFiles(Set.of());
     }
   }
 

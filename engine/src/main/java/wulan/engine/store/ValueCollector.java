@@ -144,10 +144,7 @@ final class ValueCollector {
     return compactFiles(1, usage -> usage.file.getDamage() != null, recordsLosses, pacer);
   }
 
-  /**
-   * Rewrites the files that have an unreadable range, which fails if a live value is in it. Such a
-   * value is never recorded as lost: its document can still be patched, and no repair would follow.
-   */
+  /** Rewrites the files that have an unreadable range, which fails if a live value is in it. */
   void rewriteUnreadableFiles(Pacer pacer) throws IOException {
     if (state.peekSegments().getValues().getFiles().stream().anyMatch(this::hasUnreadableRange)) {
       compactFiles(1, usage -> hasUnreadableRange(usage.file), false, pacer);

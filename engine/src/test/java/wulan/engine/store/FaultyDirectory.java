@@ -28,7 +28,6 @@ final class FaultyDirectory extends StoreDirectory {
   /** Each read that includes this byte fails. */
   volatile @Nullable FileOffset unreadableByte;
 
-  volatile long nanos;
   volatile boolean failsWrites;
   volatile boolean failsCreations;
   volatile long usableBytes = Long.MAX_VALUE;
@@ -150,11 +149,6 @@ final class FaultyDirectory extends StoreDirectory {
   public synchronized void deleteFile(String name) throws IOException {
     countStep();
     super.deleteFile(name);
-  }
-
-  @Override
-  public long getNanos() {
-    return nanos;
   }
 
   @Override

@@ -17,16 +17,14 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import wulan.engine.store.transfer.ShardDirectory;
-import wulan.engineapi.store.LostDocumentException;
 import wulan.engineapi.store.Operation;
 import wulan.engineapi.store.ReadFailedException;
 import wulan.engineapi.store.ShardStore;
-import wulan.runtime.Nanos;
 
 /** The record or the large value of one live document of a shard's last copy cannot be read. */
-@SuppressWarnings("NonAtomicVolatileUpdate") // Only the thread of the test advances the clock.
 class UnreadableLastCopyTest {
   private static final String INTACT_SOURCE = "{\"price\":1}";
   private static final String DAMAGED_SOURCE =
@@ -57,84 +55,48 @@ class UnreadableLastCopyTest {
     provider.close();
   }
 
-  /** A patch would give the document a sequence number that no retained commit has. */
-  @Test
-  void keepsAnUnreadableValueUntilItsReadsSucceed() throws IOException {
-    failReads("values");
-    directory.nanos = Nanos.ofSeconds(60);
+  @ParameterizedTest
+  @ValueSource(strings = {"segment", "values"})
+  void keepsItUntilItsReadsSucceed(String prefix) throws IOException {
+    failReads(prefix);
+    assertThat(store.listDamagedDocuments()).isEqualTo(Map.of("damaged", 0L));
 
     assertThatThrownBy(store::pinLastCommit).isInstanceOf(ReadFailedException.class);
 
-    assertThat(listRetainedCommits()).isEmpty();
+    assertThat(store.mayHaveLostDocuments()).isFalse();
     directory.unreadableByte = null;
     assertThat(store.getDocument("damaged", true).source()).asString().isEqualTo(DAMAGED_SOURCE);
   }
 
   @Test
   @ExpectedToFail(
-      value = "An unreadable value is not recorded as lost, so it prevents every file copy.",
+      value = "An unreadable live document prevents every file copy of its shard.",
       withExceptions = ReadFailedException.class)
-  void copiesAStoreWithAnUnreadableValue() throws IOException {
-    String name = failReads("values");
-    directory.nanos = Nanos.ofSeconds(60);
+  void copiesTheOtherDocuments() throws IOException {
+    String name = failReads("segment");
 
     try (ShardStore.PinnedCommit commit = store.pinLastCommit()) {
       assertThat(commit.listFiles()).noneMatch(file -> file.name().equals(name));
     }
   }
 
-  @Test
-  void recordsARecordAsLostForAFileCopyAndRetainsItsBytes() throws IOException {
-    String name = failReads("segment");
-    assertThat(store.listDamagedDocuments()).isEqualTo(Map.of("damaged", 0L));
-    directory.nanos = Nanos.ofSeconds(29);
-    assertThatThrownBy(store::pinLastCommit).isInstanceOf(ReadFailedException.class);
-    directory.nanos = Nanos.ofSeconds(30);
-
-    try (ShardStore.PinnedCommit commit = store.pinLastCommit()) {
-      assertThat(commit.listFiles()).noneMatch(file -> file.name().equals(name));
-    }
-
-    assertThat(store.listDamagedDocuments()).isEqualTo(Map.of("damaged", 0L));
-    store.forceMerge(1);
-    store.commitStore(new byte[0]);
-    reopenStore();
-    store.commitStore(new byte[0]);
-    assertThatThrownBy(() -> store.getDocument("damaged", true))
-        .isInstanceOf(LostDocumentException.class);
-    assertThat(store.getDocument("intact", true).source()).asString().isEqualTo(INTACT_SOURCE);
-
-    // The lookup reads without the injected error.
+  @ParameterizedTest
+  @ValueSource(strings = {"segment", "values"})
+  void copiesTheStoreAfterARepair(String prefix) throws IOException {
+    // The lookup reads without the injected error, as that of another node would.
+    String name = failReads(prefix);
     assertThat(provider.findIntactDocument(SHARD_ID, "damaged", 1)).isNull();
     Operation original = provider.findIntactDocument(SHARD_ID, "damaged", 0);
-    assertThat(original.source()).asString().isEqualTo(DAMAGED_SOURCE);
+
     store.applyOperations(INDEX, List.of(original.withPosition(1, 2, 2000)));
+
     assertThat(store.listDamagedDocuments()).isEmpty();
     store.commitStore(new byte[0]);
-    assertThat(listRetainedCommits()).isEmpty();
-  }
-
-  @Test
-  void recordsNothingWhileAnotherCopyIsInSync() throws IOException {
-    failReads("segment");
-    directory.nanos = Nanos.ofSeconds(60);
-    store.setSoleCopy(false);
-
-    assertThatThrownBy(store::pinLastCommit).isInstanceOf(ReadFailedException.class);
-
-    assertThat(store.mayHaveLostDocuments()).isFalse();
-  }
-
-  @Test
-  void recordsNothingWhileAWholeFileIsUnreadable() throws IOException {
-    String failingName = failReads("segment");
-    directory.isUnreadable = (name, _) -> name.equals(failingName);
-    directory.nanos = Nanos.ofSeconds(60);
-
-    assertThatThrownBy(store::pinLastCommit).isInstanceOf(ReadFailedException.class);
-
-    assertThat(store.mayHaveLostDocuments()).isFalse();
-    assertThat(listRetainedCommits()).isEmpty();
+    try (ShardStore.PinnedCommit commit = store.pinLastCommit()) {
+      assertThat(commit.listFiles()).noneMatch(file -> file.name().equals(name));
+    }
+    assertThat(store.getDocument("damaged", true).source()).asString().isEqualTo(DAMAGED_SOURCE);
+    assertThat(store.getDocument("intact", true).source()).asString().isEqualTo(INTACT_SOURCE);
   }
 
   @Test
@@ -166,10 +128,6 @@ class UnreadableLastCopyTest {
     assertThatThrownBy(() -> store.getDocument("damaged", true))
         .isInstanceOf(ReadFailedException.class);
     return name;
-  }
-
-  private List<Path> listRetainedCommits() throws IOException {
-    return new ShardDirectory(directory.getPath().getParent()).listRetainedCommits();
   }
 
   private void reopenStore() throws IOException {

@@ -167,11 +167,6 @@ public class StoreDirectory {
     return listFiles().stream().mapToLong(name -> path.resolve(name).toFile().length()).sum();
   }
 
-  /** Returns the monotonic time by which the duration of a read error is measured. */
-  public long getNanos() {
-    return System.nanoTime();
-  }
-
   public long getUsableBytes() {
     return path.toFile().getUsableSpace();
   }

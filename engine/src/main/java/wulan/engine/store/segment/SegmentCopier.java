@@ -11,15 +11,12 @@ import org.slf4j.LoggerFactory;
 import wulan.engine.store.file.BlockFile;
 import wulan.engine.store.file.BlockFileWriter;
 import wulan.engine.store.file.LostFrames;
-import wulan.engine.store.file.StoreDirectory;
 import wulan.engine.store.file.StoreFiles;
-import wulan.engine.store.file.UnreadableRanges;
 import wulan.runtime.codec.FormatVersions;
 
 /**
  * Copies a damaged segment into a file that matches its checksums. Unlike a merge, it builds no
- * index. Each record keeps its offset. The corrupt ones are {@link LostFrames}, and so are the
- * unreadable ones while {@link UnreadableRanges#readOrFillZeros} fills them.
+ * index. Each record keeps its offset. The corrupt ones are {@link LostFrames}.
  */
 public final class SegmentCopier {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentCopier.class);
@@ -40,8 +37,7 @@ public final class SegmentCopier {
               ? new TombstoneParity.Writer(writer)
               : null;
       IndexOutput output = writer.getFrameOutput();
-      List<Long> lostRecords =
-          copyRecords(input, files.getDirectory(), output, parity == null ? output : parity);
+      List<Long> lostRecords = copyRecords(input, output, parity == null ? output : parity);
       if (parity != null) {
         parity.writeSection();
       }
@@ -63,11 +59,10 @@ public final class SegmentCopier {
 
   /** Returns the corrupt records. */
   private static List<Long> copyRecords(
-      DiskSegment input, StoreDirectory directory, DataOutput output, DataOutput tombstoneOutput)
-      throws IOException {
+      DiskSegment input, DataOutput output, DataOutput tombstoneOutput) throws IOException {
     List<Long> corruptRecords = new ArrayList<>();
     for (int record = 0; record < input.getRecordCount(); record++) {
-      byte[] bytes = readRecord(input, record, directory);
+      byte[] bytes = input.readUnverifiedRecord(record);
       if (!input.isIntactRecord(bytes)) {
         byte[] restored = input.restoreTombstone(record);
         if (restored == null) {
@@ -80,17 +75,6 @@ public final class SegmentCopier {
           .writeBytes(bytes, bytes.length);
     }
     return corruptRecords;
-  }
-
-  private static byte[] readRecord(DiskSegment input, int record, StoreDirectory directory)
-      throws IOException {
-    return directory
-        .getUnreadableRanges()
-        .readOrFillZeros(
-            directory,
-            input.getName(),
-            input.getRecordLength(record),
-            () -> input.readUnverifiedRecord(record));
   }
 
   private static void copySection(BlockFile source, String name, BlockFileWriter writer)

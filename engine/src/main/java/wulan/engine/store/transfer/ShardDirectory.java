@@ -8,9 +8,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.util.List;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.store.file.StoreDirectory;
@@ -19,13 +17,11 @@ import wulan.runtime.disk.FileCalls;
 /**
  * The directories of one shard. {@code index} is the store. {@code incoming} collects received
  * files, which are linked into {@code staging}; renaming that to {@code installed} is the atomic
- * step that replaces the store. Each {@code retained-ID} links to an earlier commit that has
- * unreadable documents.
+ * step that replaces the store.
  */
 public record ShardDirectory(Path root) {
   private static final Pattern FILE_NAME = Pattern.compile("\\w[\\w.-]*");
   private static final String DELETED_SUFFIX = ".deleted";
-  private static final String RETAINED_PREFIX = "retained-";
 
   public Path getIndexPath() {
     return root.resolve("index");
@@ -76,21 +72,6 @@ public record ShardDirectory(Path root) {
     Files.move(getStagingPath(), getInstalledPath(), StandardCopyOption.ATOMIC_MOVE);
     StoreDirectory.syncDirectory(root);
     prepareIndex();
-  }
-
-  /** Returns a new, empty directory for a retained commit. */
-  public Path createRetainedCommit() throws IOException {
-    return Files.createTempDirectory(root, RETAINED_PREFIX);
-  }
-
-  public List<Path> listRetainedCommits() throws IOException {
-    try (Stream<Path> paths = Files.list(root)) {
-      return paths
-          .filter(path -> String.valueOf(path.getFileName()).startsWith(RETAINED_PREFIX))
-          .toList();
-    } catch (NoSuchFileException _) {
-      return List.of();
-    }
   }
 
   /** Returns {@code name}, which comes from another node or a repository, if it is not a path. */
