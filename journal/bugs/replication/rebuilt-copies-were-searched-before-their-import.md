@@ -20,6 +20,7 @@ Each row is one run from the same files. The host stole different amounts, so on
 | the routing | 1.0 | 418; 1,606 | 2,633; 0 | 1.9 to 2.1 | 490 and 2,398 |
 | and routine imports | 0.3 | 68; 188 | 0; 0 | 1.7 to 2.0 | 39 and 1,359 |
 | and a report that can follow the activation | 2.0 | 410; 1,851 | 7,078; about 3,000 | 1.8 to 2.1 | |
+| the same, again | 0.6 | 50; 142 | 0; 0 in 8 s | 1.6 to 1.7 | |
 
 The last change covers a coordinator that had sent the node no search for 5 s when the copy became active. It was found by reading, and has no measured gain.
 
