@@ -42,4 +42,4 @@ It is off if most masters are in the smaller zone, because the loss of that zone
 Each rule was disabled in turn, and its scenario then failed. Two scenarios passed at first without their rule. One cut off a master with two data nodes, so that nothing committed; the other was blocked by the group that follows `force-master`.
 The scenario with drifting clocks passes even without the timer's margin, because a closed report arrives with a heartbeat, long after the last lease; `LeaseRuleScenarioTest` covers that timer.
 
-`LeaseRuleScenarioTest` now runs in format version 4. Its islands of a bare majority get no lease from closed witnesses, which would hide the absence of the rules that it tests.
+`LeaseRuleScenarioTest` runs in format versions 4 and 5. In the latter, it opens the witnesses before it forms an island of a bare majority, because closed ones would hide the absence of the rules that it tests.

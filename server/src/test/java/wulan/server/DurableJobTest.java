@@ -103,6 +103,11 @@ class DurableJobTest {
       String owner = drained.sendOk("GET", "/_tasks/" + task, null).findPath("owner").asText();
 
       assertThat(AdminCommandTest.runAdmin(drained, "drain", owner)).isZero();
+      int ownerIndex = Integer.parseInt(owner.substring("node-".length()));
+      drained.stopNodeGracefully(ownerIndex);
+      // The owner is the only master, which the job needs.
+      drained.startNode(ownerIndex);
+      drained.waitForGreen();
 
       drained.sendOk(
           "POST", "/_update_by_query/" + task + "/_rethrottle?requests_per_second=-1", null);

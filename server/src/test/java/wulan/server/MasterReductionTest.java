@@ -154,6 +154,7 @@ class MasterReductionTest {
                   .status())
           .as("the status of the health request")
           .isEqualTo(200);
+      cluster.sendOk(2, "GET", "/orders/_doc/1", null);
     }
   }
 

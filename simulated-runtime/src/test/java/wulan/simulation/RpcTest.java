@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
@@ -225,6 +226,32 @@ class RpcTest {
     }
 
     assertThat(Nanos.toMillis(sendPings(10))).isLessThan(100);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A message of over 256 KiB waits for the running transfer of its route.",
+      withExceptions = AssertionError.class)
+  void largeMessageDoesNotWaitForALargerTransferThroughARelay() {
+    separateCallerAndCallee(FormatVersions.getLatest());
+    simulation.getNetwork().addDelayRule((_, _, _) -> Nanos.ofMillis(5));
+    sendPings(10);
+    Lane lane = caller.getLane(Lane.Kind.DATA);
+    lane.scheduler()
+        .executeTask(
+            () ->
+                lane.rpc()
+                    .callNode(
+                        getAddress(callee),
+                        new Download(100 << 20),
+                        TIMEOUT_NANOS,
+                        Callback.createCallback(_ -> {}, _ -> {})));
+    simulation.runFor(Nanos.ofMillis(100));
+    long startNanos = simulation.getNanos();
+
+    sendDownload(300 << 10);
+
+    assertThat(Nanos.toMillis(simulation.getNanos() - startNanos)).isLessThan(2800);
   }
 
   @Test

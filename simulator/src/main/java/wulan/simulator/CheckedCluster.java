@@ -270,17 +270,18 @@ final class CheckedCluster {
         ShardId shardId = new ShardId(index.metadata().uuid(), number);
         ShardCopy primary = routing.findActivePrimary(state);
         if (primary != null
-            && cluster.listMasters().stream().anyMatch(master -> master.findProcess() != null)
             && routing.retainedFiles().stream().anyMatch(RetainedFiles::awaitsOperator)) {
           checkCondition(
               routing.getHistoryStartTerm() > 0
                   || checker.getDamage().getRolledBackShards().contains(shardId),
               () -> "liveness: files are retained, but every promotion was proven: " + routing);
-          history.countEvent("discards of retained files");
-          admin.submitRequest(
-              cluster.drawElement(cluster.listProcesses()),
-              AcceptDataLossRequest.createRequest(state, shardId, primary.nodeId()),
-              _ -> {});
+          if (cluster.listMasters().stream().anyMatch(master -> master.findProcess() != null)) {
+            history.countEvent("discards of retained files");
+            admin.submitRequest(
+                cluster.drawElement(cluster.listProcesses()),
+                AcceptDataLossRequest.createRequest(state, shardId, primary.nodeId()),
+                _ -> {});
+          }
         }
       }
     }

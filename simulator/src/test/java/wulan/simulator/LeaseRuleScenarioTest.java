@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import wulan.lease.LeaseReply;
 import wulan.lease.LeaseRequest;
@@ -28,18 +31,26 @@ import wulan.state.lease.GrantorGroup;
  * acknowledged change. {@code LeaseChecker} runs after every event, and each test ends with all
  * checks of a random run.
  *
- * <p>The clusters have format version 4, in which a majority of the witnesses always grants a
- * lease, as it does later if they are open. Closed witnesses would hide the absence of a rule.
+ * <p>In format version 4, a majority of the witnesses always grants a lease. Closed witnesses of a
+ * later version would hide the absence of a rule, so a scenario with a serving island opens them.
  */
+@ParameterizedClass(name = "format version {0}")
+@MethodSource("listFormatVersions")
 class LeaseRuleScenarioTest {
   private static final long SEED = Long.getLong("wulan.seed", 1);
   private static final long TIMEOUT_NANOS = Nanos.ofSeconds(10);
+
+  @Parameter int formatVersion;
 
   private LeaseFixture fixture;
   private Simulation simulation;
   private SimulatedNode primary;
   private SimulatedNode replica;
   private List<SimulatedNode> otherNodes;
+
+  static List<Integer> listFormatVersions() {
+    return List.of(FormatVersions.MIN_CLUSTER, FormatVersions.getLatest());
+  }
 
   @AfterEach
   void verifyGuarantees() {
@@ -50,6 +61,7 @@ class LeaseRuleScenarioTest {
   @Test
   void replacedWitnessesAreAwaited() {
     startCluster(9, 5);
+    openClosedWitnesses();
     fixture.isolateNodes(fixture.listIsland());
     fixture.cluster.listDataNodes().subList(5, 9).forEach(fixture::startNode);
     simulation.runUntil(() -> listWitnesses().size() > 5, TIMEOUT_NANOS);
@@ -241,6 +253,7 @@ class LeaseRuleScenarioTest {
   @Test
   void halfOfTheWitnessesIsAwaited() {
     startCluster(5, 5);
+    openClosedWitnesses();
     replica.getMachine().resetConnections();
     fixture.isolateNodes(fixture.listIsland());
 
@@ -275,6 +288,11 @@ class LeaseRuleScenarioTest {
   void copyOfAWitnessDoesNotReportForTheOriginal(boolean wipesCopy) {
     startCluster(4, 3);
     SimulatedNode original = otherNodes.getFirst();
+    if (fixture.getWitnessGroup().hasClosedQuorum()) {
+      // These witnesses open, and stay open for each later group.
+      fixture.blockVoterReplies(List.of(primary, replica, original));
+      simulation.runFor(Nanos.ofSeconds(1));
+    }
     fixture.isolateNodes(List.of(original));
     awaitAcknowledgedMark(original);
     fixture.network.healPartitions();
@@ -313,6 +331,7 @@ class LeaseRuleScenarioTest {
   @Test
   void fenceOutlivesARestartAndAPromotion() {
     startCluster(5, 5);
+    openClosedWitnesses();
     fixture.removeIsolatedReplica();
     fixture.restartPrimary();
 
@@ -323,6 +342,7 @@ class LeaseRuleScenarioTest {
   @Test
   void secondRemovalKeepsTheFirstFence() {
     startCluster(5, 5);
+    openClosedWitnesses();
     fixture.removeIsolatedReplica();
     setReplicaCount(2);
     NodeId addedId = fixture.getNodeInfo(otherNodes.getLast()).getId();
@@ -387,13 +407,19 @@ class LeaseRuleScenarioTest {
   }
 
   private void startCluster(int runningCount) {
-    fixture.cluster.setInitialFormatVersion(FormatVersions.MIN_CLUSTER);
+    fixture.cluster.setInitialFormatVersion(formatVersion);
     fixture.startCluster(runningCount);
     simulation = fixture.simulation;
     primary = fixture.primary;
     replica = fixture.replica;
     otherNodes = fixture.otherNodes;
     simulation.runFor(Nanos.ofSeconds(1));
+  }
+
+  private void openClosedWitnesses() {
+    if (fixture.getWitnessGroup().hasClosedQuorum()) {
+      fixture.openWitnesses();
+    }
   }
 
   private List<Grantor> listWitnesses() {

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.replication.group.StreamMessage;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
@@ -76,6 +77,18 @@ class SlowCopyScenarioTest {
 
   @Test
   void frozenSlowNodeThatHasAnsweredLateDelaysWritesForLessThanFourSeconds() {
+    assertThat(measureWriteMillisWithAFrozenSlowNode()).isLessThan(4000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The late answers of a slow node lengthen its timeout.",
+      withExceptions = AssertionError.class)
+  void frozenSlowNodeDelaysWritesForLessThanTheFailoverTarget() {
+    assertThat(measureWriteMillisWithAFrozenSlowNode()).isLessThan(1200);
+  }
+
+  private long measureWriteMillisWithAFrozenSlowNode() {
     startLoad(1, Settings.EMPTY);
     setAllocationMode("none");
     markAsSlow(replica);
@@ -88,8 +101,7 @@ class SlowCopyScenarioTest {
 
     stopNode(replica);
     runSeconds(8);
-
-    assertThat(load.takeMaxWriteMillis()).isLessThan(4000);
+    return load.takeMaxWriteMillis();
   }
 
   @ParameterizedTest

@@ -112,6 +112,19 @@ class StateLeaseScenarioTest {
     simulation.runUntil(refreshed::get, Nanos.ofSeconds(4));
   }
 
+  @Test
+  void refreshCompletesOnlyAfterTheLeaseOfAnIslandWhoseOtherWitnessesAreClosed() {
+    setRefreshInterval();
+    fixture.isolateNodes(fixture.listIsland());
+    assertThat(fixture.writeDocument(primary)).isOne();
+    AtomicBoolean refreshed = fixture.startRefresh();
+
+    simulation.runUntil(refreshed::get, Nanos.ofSeconds(15));
+
+    assertThat(fixture.hasLease(replica)).isFalse();
+    fixture.assertReplicaGetsNoLease();
+  }
+
   /** A firewall refuses connections as a killed process does, while the node answers on. */
   @Test
   void refreshAfterARefusedConnectionWaitsForTheLeaseOfTheRemovedCopy() {

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.api.document.SourceFilter;
 import wulan.jobs.JobAction;
 import wulan.jobs.JobSummary;
@@ -126,10 +127,23 @@ class SwapScenarioTest extends JobScenarioFixture {
     assertThat(writeDocument("a")).isEqualTo(2);
   }
 
-  /** A primary cannot learn whether the alias has moved, so it keeps its hold. */
   @Test
-  void heldWriteWaitsForAMasterAndExecutesOnce() {
-    Job job = startJob(SWAP, Double.POSITIVE_INFINITY);
+  @ExpectedToFail(
+      value = "Without a master, a primary cannot learn whether the alias has moved.",
+      withExceptions = AssertionError.class)
+  void heldWriteCompletesWithoutAMaster() {
+    startJob(SWAP, Double.POSITIVE_INFINITY);
+    List<Object> outcomes = new ArrayList<>();
+
+    List<Runnable> restarts = sendHeldWriteWithoutMasters(outcomes);
+
+    List<Object> outcomesWithoutMasters = List.copyOf(outcomes);
+    restarts.forEach(Runnable::run);
+    assertThat(outcomesWithoutMasters).containsExactly(2L);
+  }
+
+  /** Stops all masters during the hold, and returns their restarts 15 s after a write. */
+  private List<Runnable> sendHeldWriteWithoutMasters(List<Object> outcomes) {
     NodeProcess primary = getPrimary().getProcess();
     simulation.runUntil(
         () -> IndexSwap.hasPhase(primary.getState().getIndex("old").metadata(), Phase.HELD),
@@ -137,11 +151,20 @@ class SwapScenarioTest extends JobScenarioFixture {
     List<SimulatedNode> masters = checked.cluster.listMasters();
     List<Runnable> restarts = masters.stream().map(checked.supervisor::holdNode).toList();
     masters.forEach(node -> node.getMachine().losePower());
-    List<Object> outcomes = new ArrayList<>();
 
     primary.executeTask(
         () -> sendWrite(primary, "a", Callback.createCallback(outcomes::add, outcomes::add)));
     simulation.runFor(Nanos.ofSeconds(15));
+    return restarts;
+  }
+
+  /** A primary cannot learn whether the alias has moved, so it keeps its hold. */
+  @Test
+  void heldWriteWaitsForAMasterAndExecutesOnce() {
+    Job job = startJob(SWAP, Double.POSITIVE_INFINITY);
+    List<Object> outcomes = new ArrayList<>();
+
+    List<Runnable> restarts = sendHeldWriteWithoutMasters(outcomes);
     assertThat(outcomes).isEmpty();
 
     restarts.forEach(Runnable::run);

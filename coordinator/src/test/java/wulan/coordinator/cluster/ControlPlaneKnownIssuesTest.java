@@ -33,6 +33,21 @@ class ControlPlaneKnownIssuesTest {
 
   @Test
   @ExpectedToFail(
+      value = "Until the witness returns, the master has the same inputs as on an old disk.",
+      withExceptions = AssertionError.class)
+  void soleMasterRestartsWhileAWitnessIsDown() {
+    ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(1, 1, 2);
+    cluster.dataNodes.getFirst().addIndex("listings");
+    cluster.dataNodes.getFirst().machine.losePower();
+
+    cluster.masters.getFirst().restartNode();
+    cluster.runSeconds(60);
+
+    assertThat(cluster.masters).as("a leader").anyMatch(Node::isLeader);
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "With one master down and no write quorum of witnesses, nothing commits.",
       withExceptions = AssertionError.class)
   void majorityOfMastersCommitsWithoutAQuorumOfWitnesses() {

@@ -10,6 +10,7 @@ import wulan.consensus.UnsafeRecovery;
 import wulan.coordinator.cluster.ControlPlaneCluster.Node;
 import wulan.master.service.RollbackConsent;
 import wulan.runtime.IndexUuid;
+import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
 import wulan.runtime.disk.Disk;
 import wulan.simulation.SimulatedDisk;
@@ -110,6 +111,19 @@ class JoinRefusalTest {
         List.of(target.getAddress()), cluster.masters.stream().map(Node::getAddress).toList());
     cluster.runUntil(() -> observer.seesOnline(clone));
     assertThat(target.hasLease()).isFalse();
+  }
+
+  @Test
+  void cloneJoinsOnlyAfterTheLeaseOfItsOriginalIfTheOtherWitnessIsClosed() {
+    Node clone = createClone();
+    cluster.runSeconds(2);
+    cluster.isolateNode(target, cluster.dataNodes.get(1));
+    clone.startNode();
+
+    cluster.runUntil(() -> observer.seesOnline(clone));
+
+    assertThat(target.hasLease()).isFalse();
+    assertThat(cluster.simulation.tryRunUntil(target::hasLease, Nanos.ofSeconds(10))).isFalse();
   }
 
   /** Until the confirmation, the masters have the same inputs as in the next test. */
@@ -234,6 +248,24 @@ class JoinRefusalTest {
     assertThat(observer.hasIndex("newer") && observer.hasLease()).isTrue();
     assertThat(cluster.dataNodes).allMatch(node -> node.machine.isRunning());
 
+    restartMasters(currentDisks);
+    cluster.awaitConvergence();
+    assertThat(cluster.nodes).allMatch(node -> node.hasIndex("newer"));
+  }
+
+  /** The witness restarts before the others have learned that it is open. */
+  @Test
+  void restoredMastersAreRefusedIfAWitnessRestartsWithThem() {
+    List<SimulatedDisk> backups = copyMasterDisks();
+    observer.addIndex("newer");
+    cluster.runSeconds(1);
+    List<SimulatedDisk> currentDisks = copyMasterDisks();
+    restartMasters(backups);
+    target.restartNode();
+
+    assertRefused(target, "which the masters have lost");
+    assertRefused(observer, "wulan admin force-master");
+    assertThat(cluster.dataNodes).allMatch(node -> node.machine.isRunning());
     restartMasters(currentDisks);
     cluster.awaitConvergence();
     assertThat(cluster.nodes).allMatch(node -> node.hasIndex("newer"));

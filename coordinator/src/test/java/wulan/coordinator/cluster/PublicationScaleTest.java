@@ -182,6 +182,7 @@ class PublicationScaleTest {
     // Besides the master, only the few nodes that check their own isolation send it anything.
     assertThat(unreadCounts).hasSizeLessThan(10).containsKey(leader.getAddress());
     assertThat(unreadCounts.values()).allMatch(count -> count < 20);
+    assertThat(unreadCounts.values().stream().mapToInt(count -> count).sum()).isLessThan(130);
     frozen.machine.setPaused(false);
     cluster.awaitConvergence();
   }

@@ -61,6 +61,25 @@ class StateLeaseTest {
   }
 
   @Test
+  void closedWitnessesAcknowledgeAChangeOnlyAfterTheLeasesOfAMajorityIsland() {
+    ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(2, 3, 5);
+    cluster.runSeconds(2);
+    List<Node> island = cluster.dataNodes.subList(2, 5);
+    cluster.isolateNode(island.toArray(Node[]::new));
+
+    List<ClusterState> results =
+        cluster
+            .dataNodes
+            .getFirst()
+            .addIndexAsync("listings", MasterClient.Completion.ACKNOWLEDGED);
+    cluster.runUntil(() -> !results.isEmpty());
+
+    assertThat(island).noneMatch(Node::hasLease);
+    cluster.runSeconds(10);
+    assertThat(island).noneMatch(Node::hasLease);
+  }
+
+  @Test
   void newDataNodesDoNotOutvoteAnIslandThatPollsTheOldSet() {
     ControlPlaneCluster cluster = new ControlPlaneCluster(3, 3, 7, false);
     cluster.nodes.subList(0, 6).forEach(Node::startNode);

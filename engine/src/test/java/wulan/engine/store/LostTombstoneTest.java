@@ -1,6 +1,7 @@
 package wulan.engine.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static wulan.engine.store.ListingHistory.INDEX;
 import static wulan.engine.store.TestIndices.SHARD_ID;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.engineapi.store.CorruptRecordException;
 import wulan.engineapi.store.LostDocumentException;
 import wulan.engineapi.store.Operation;
@@ -136,6 +138,17 @@ class LostTombstoneTest {
     store.forceMerge(1);
     assertThat(store.getDocument("sold1", false)).isNull();
     assertThat(store.getDocument("sold2", false)).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A corrupt tombstone without parity fails each write of its ID until it expires.",
+      withExceptions = AssertionError.class)
+  void aWriteFindsTheVersionThatItReplaces() throws IOException {
+    applyOperation(INDEX, "sold1", null);
+    corruptTombstone("sold1");
+
+    assertThatCode(() -> store.findReplacedVersion("sold1")).doesNotThrowAnyException();
   }
 
   private void assertLost(String id) {

@@ -3,6 +3,7 @@ package wulan.engine.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -57,9 +58,11 @@ import wulan.engine.document.IndexSchema;
 import wulan.engine.field.IpHandler;
 import wulan.engine.index.SegmentReader;
 import wulan.engine.index.TermSortField;
+import wulan.engineapi.source.LargeValues;
 import wulan.engineapi.source.PartialSource;
 import wulan.engineapi.source.ValueSelector;
 import wulan.engineapi.store.Operation;
+import wulan.runtime.Json;
 
 /** Compares a snapshot with a plain Lucene index of the same operations. */
 final class ReferenceIndex {
@@ -107,6 +110,10 @@ final class ReferenceIndex {
             assertThat(snapshot.readDocument(leaf.docBase + doc, ValueSelector.ALL).source())
                 .asString(UTF_8)
                 .isEqualTo(new String(expected.source(), UTF_8));
+          } else {
+            verifySmallValues(
+                snapshot.readDocument(leaf.docBase + doc, ValueSelector.NONE).source(),
+                expected.source());
           }
           assertThat(snapshot.getSeqNo(leaf, doc)).isEqualTo(expected.seqNo());
           assertThat(snapshot.readDocument(leaf.docBase + doc, null).header().routing())
@@ -268,5 +275,15 @@ final class ReferenceIndex {
               .add(createQuery(0), BooleanClause.Occur.values()[random.nextInt(4)])
               .build();
     };
+  }
+
+  private static void verifySmallValues(byte[] source, byte[] expectedSource) {
+    JsonNode actual = Json.parseJson(source);
+    for (Map.Entry<String, JsonNode> field : Json.parseJson(expectedSource).properties()) {
+      // The stored text of a value can be longer than its compact form.
+      if (field.getValue().toString().getBytes(UTF_8).length < LargeValues.MIN_VALUE_BYTES / 2) {
+        assertThat(actual.get(field.getKey())).as(field.getKey()).isEqualTo(field.getValue());
+      }
+    }
   }
 }

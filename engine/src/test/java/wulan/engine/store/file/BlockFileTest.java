@@ -206,6 +206,19 @@ class BlockFileTest {
     assertThat(cache.getLoadedBytes()).isEqualTo(300 << 20);
   }
 
+  /** As a merge does, the task loads whole sections, each of which exceeds the capacity. */
+  @Test
+  void boundsTheBlocksOfATaskThatLoadsWholeSections() {
+    cache = new BlockCache(1 << 20);
+    SectionReader.runTask(
+        () -> {
+          for (int count = 0; count < 4; count++) {
+            createPatternSection(20).loadRange(0, 20 << 20);
+            assertThat(cache.getHeldBytes()).isLessThanOrEqualTo(65 << 20);
+          }
+        });
+  }
+
   @Test
   void evictsMoreWhileBlockedTasksKeepEvictedMemory() {
     cache = new BlockCache(128 << 20);
