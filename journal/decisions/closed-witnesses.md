@@ -37,6 +37,24 @@ A zone usually fails together with one master, so the rule above does not help. 
 Opening solves that too. The witnesses outside the dominant zone are a closed quorum, and a holder needs one of them until one is open. That quorum needs no particular voter, and its proof is the same intersection; it has scenarios and random runs, but no exhaustive model.
 It is off if most masters are in the smaller zone, because the loss of that zone would then end the searches of the larger one, which is worse than a stall that an operator can end.
 
+An open minority acknowledges nothing, and it cannot be closed without the old group. So a short pause of a second master during the loss of the larger zone stalled writes, also in the shapes that 0.4.0 had balanced to two witnesses:
+
+| zones of 2 and 1: A1, A2 and B | 0.4.0: A1 and B | all, B as a minority | **all, B mandatory** |
+|---|---|---|---|
+| zone A fails, and B has opened | writes | writes time out | writes |
+| A1 and B fail | writes time out | writes | writes |
+| all masters, and later A1 | no searches | searches | searches |
+| all masters, and later B | no searches | searches | no searches |
+
+The first and the last row exclude each other: A1 and A2 cannot tell a failed B from one that takes writes behind a partition. Larger zones keep the minority, so that one node with a mistyped zone never ends all searches.
+
+## Relayed openings
+
+A holder first learned that a witness is open only from that witness, so [one broken link](../bugs/control-plane/open-witness-behind-a-broken-link.md) withheld its lease. Replies now list the open witnesses.
+The sender's required version covers only the versions that it has applied, so it lists a witness only after it has applied the state of the reply that told it. Without that condition, the model and a scenario both give a stale lease.
+Relaying the lease requests themselves was rejected, because it does not reach a witness that has since failed.
+With the relay, the model passes 4,437,256 states with three witnesses and 630,056 with five. With a mandatory witness, it passes 1,626,843 with three and 104,012 with four.
+
 ## How it was checked
 
 Each rule was disabled in turn, and its scenario then failed. Two scenarios passed at first without their rule. One cut off a master with two data nodes, so that nothing committed; the other was blocked by the group that follows `force-master`.

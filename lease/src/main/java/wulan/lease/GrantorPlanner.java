@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.NodeId;
@@ -136,6 +137,7 @@ public final class GrantorPlanner {
   private static boolean hasSameQuorums(GrantorGroup first, GrantorGroup second) {
     return Set.copyOf(first.members()).equals(Set.copyOf(second.members()))
         && first.largeQuorum() == second.largeQuorum()
-        && first.minorityIds().equals(second.minorityIds());
+        && first.minorityIds().equals(second.minorityIds())
+        && Objects.equals(first.mandatoryId(), second.mandatoryId());
   }
 }

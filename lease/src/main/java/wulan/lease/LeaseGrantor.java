@@ -95,9 +95,10 @@ public final class LeaseGrantor {
    * Returns the reply to {@code request}, or null if this process must not answer it.
    *
    * @param voterLossVersion as in {@link #computeOpenedVersion}
+   * @param holder this process's holder, which knows open witnesses
    */
   public @Nullable LeaseReply handleRequest(
-      NodeIdentity sender, LeaseRequest request, long voterLossVersion) {
+      NodeIdentity sender, LeaseRequest request, long voterLossVersion, LeaseHolder holder) {
     // Rule 2: an earlier process of this node can have reported any version before this one's join.
     if (state.findProcess(identity) == null
         || request.clusterUuid() != state.clusterUuid()
@@ -109,7 +110,8 @@ public final class LeaseGrantor {
         request.sentNanos(),
         nodeVersions.getOrDefault(sender.id(), commonVersion),
         state.lineage().position(),
-        computeOpenedVersion(voterLossVersion));
+        computeOpenedVersion(voterLossVersion),
+        holder.findOpenWitnesses(state.version()));
   }
 
   private boolean isRequiredOfAllNodes(StateChange change) {

@@ -1,5 +1,7 @@
 package wulan.lease;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,6 +14,7 @@ import java.util.Set;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Invariants;
+import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.network.NodeAddress;
 import wulan.state.ClusterState;
@@ -50,13 +53,17 @@ public final class LeaseHolder {
 
     long answeredNanos;
     long confirmedNanos;
-
-    /** Whether a confirmed reply has shown this grantor as open for the current witness group. */
-    boolean isOpen;
   }
 
   private final NodeIdentity identity;
   private final Map<Grantor, GrantorProgress> grantors = new LinkedHashMap<>();
+
+  /**
+   * The witnesses that a confirmed reply has shown as open for the current group. Each value is the
+   * lowest state version of such a reply, which the witness's closed reports cannot exceed.
+   */
+  private final Map<NodeId, Long> openWitnessVersions = new LinkedHashMap<>();
+
   private GrantorTable table = GrantorTable.EMPTY;
   private long appliedVersion;
   private long roundNanos;
@@ -188,13 +195,14 @@ public final class LeaseHolder {
   /** Counts the replies whose required version {@code state} has, and extends the lease. */
   public void applyState(ClusterState state) {
     updateGroups(state);
-    for (GrantorProgress progress : grantors.values()) {
+    for (Map.Entry<Grantor, GrantorProgress> entry : grantors.entrySet()) {
+      GrantorProgress progress = entry.getValue();
       Deque<LeaseReply> replies = progress.pendingReplies;
       while (!replies.isEmpty() && replies.element().requiredVersion() <= appliedVersion) {
         LeaseReply reply = replies.remove();
         if (!state.hasDivergedFrom(reply.position())) {
           progress.confirmedNanos = reply.sentNanos();
-          progress.isOpen |= showsOpenWitness(reply, state);
+          recordOpenWitnesses(entry.getKey(), reply, state);
         }
       }
     }
@@ -225,6 +233,23 @@ public final class LeaseHolder {
     return source;
   }
 
+  /**
+   * Returns the open witnesses that a reply from the state {@code grantorVersion} can list, or
+   * null. Its required version would not cover a witness that has opened in a later state (rule
+   * 18).
+   */
+  @Nullable OpenWitnesses findOpenWitnesses(long grantorVersion) {
+    if (openWitnessVersions.isEmpty()) {
+      return null;
+    }
+    List<NodeId> ids =
+        openWitnessVersions.entrySet().stream()
+            .filter(entry -> entry.getValue() <= grantorVersion)
+            .map(Map.Entry::getKey)
+            .toList();
+    return ids.isEmpty() ? null : new OpenWitnesses(getWitnessGroupVersion(table), ids);
+  }
+
   @SuppressWarnings("ReferenceEquality") // Versions share their unchanged parts.
   private void updateGroups(ClusterState state) {
     Invariants.checkInvariant(
@@ -237,7 +262,7 @@ public final class LeaseHolder {
       return;
     }
     if (getWitnessGroupVersion(state.grantors()) != getWitnessGroupVersion(table)) {
-      grantors.values().forEach(progress -> progress.isOpen = false);
+      openWitnessVersions.clear();
     }
     table = state.grantors();
     Set<Grantor> members = new LinkedHashSet<>();
@@ -253,12 +278,22 @@ public final class LeaseHolder {
     return group == null ? 0 : group.createdVersion();
   }
 
-  /** {@code force-master} reuses version numbers, so those of another generation prove nothing. */
-  private static boolean showsOpenWitness(LeaseReply reply, ClusterState state) {
-    GrantorGroup group = state.grantors().findCurrentGroup(GrantorGroup.Kind.WITNESSES);
-    return group != null
-        && group.isOpenedBy(reply.openedVersion())
-        && reply.position().generation() == state.lineage().position().generation();
+  private void recordOpenWitnesses(Grantor sender, LeaseReply reply, ClusterState state) {
+    GrantorGroup group = table.findCurrentGroup(GrantorGroup.Kind.WITNESSES);
+    // `force-master` reuses version numbers, so those of another generation prove nothing.
+    if (group == null
+        || !group.hasClosedQuorum()
+        || reply.position().generation() != state.lineage().position().generation()) {
+      return;
+    }
+    long version = reply.position().version();
+    if (group.isOpenedBy(reply.openedVersion()) && group.members().contains(sender)) {
+      openWitnessVersions.merge(sender.id(), version, Math::min);
+    }
+    OpenWitnesses relayed = reply.openWitnesses();
+    if (relayed != null && relayed.groupVersion() == group.createdVersion()) {
+      relayed.ids().forEach(id -> openWitnessVersions.merge(id, version, Math::min));
+    }
   }
 
   private void decideRace() {
@@ -274,12 +309,15 @@ public final class LeaseHolder {
     }
   }
 
-  /** Returns the latest round that {@code group} has granted, or 0 (rules 4, 13 and 17). */
+  /** Returns the latest round that {@code group} has granted, or 0 (rules 4, 13, 17 and 19). */
   private long computeGrantNanos(GrantorGroup group) {
-    ToLongFunction<GrantorProgress> getConfirmedNanos = progress -> progress.confirmedNanos;
+    ToLongFunction<Grantor> getConfirmedNanos = member -> getProgress(member).confirmedNanos;
     // The barrier counts an open witness for no later version, so it need not confirm any round.
-    ToLongFunction<GrantorProgress> getWaivedNanos =
-        progress -> progress.isOpen ? Long.MAX_VALUE : progress.confirmedNanos;
+    ToLongFunction<Grantor> getWaivedNanos =
+        member ->
+            openWitnessVersions.containsKey(member.id())
+                ? Long.MAX_VALUE
+                : getProgress(member).confirmedNanos;
     long sentNanos = computeMajorityNanos(group.members(), getConfirmedNanos);
     if (group.largeQuorum() > 0) {
       List<Grantor> voters = table.listCurrentMembers(GrantorGroup.Kind.VOTERS);
@@ -290,28 +328,37 @@ public final class LeaseHolder {
     if (!group.minorityIds().isEmpty()) {
       sentNanos = Math.min(sentNanos, computeQuorumNanos(group.listMinority(), 1, getWaivedNanos));
     }
+    Grantor mandatoryWitness = group.findMandatoryWitness();
+    if (mandatoryWitness != null) {
+      sentNanos = Math.min(sentNanos, getProgress(mandatoryWitness).confirmedNanos);
+    }
     return sentNanos;
+  }
+
+  private GrantorProgress getProgress(Grantor member) {
+    return requireNonNull(grantors.get(member));
   }
 
   /** Returns the latest round that a majority of the current group has answered, or 0. */
   private long computeAnswerNanos(GrantorGroup.Kind kind) {
-    return computeMajorityNanos(table.listCurrentMembers(kind), progress -> progress.answeredNanos);
+    return computeMajorityNanos(
+        table.listCurrentMembers(kind), member -> getProgress(member).answeredNanos);
   }
 
   /** Returns the latest time that more than half of {@code members} have reached (rule 4). */
-  private long computeMajorityNanos(
-      List<Grantor> members, ToLongFunction<GrantorProgress> getNanos) {
+  private static long computeMajorityNanos(
+      List<Grantor> members, ToLongFunction<Grantor> getNanos) {
     return computeQuorumNanos(members, members.size() / 2 + 1, getNanos);
   }
 
   /** Returns the latest time that {@code quorum} of {@code members} have reached, or 0. */
-  private long computeQuorumNanos(
-      List<Grantor> members, int quorum, ToLongFunction<GrantorProgress> getNanos) {
+  private static long computeQuorumNanos(
+      List<Grantor> members, int quorum, ToLongFunction<Grantor> getNanos) {
     if (members.size() < quorum) {
       return 0;
     }
     long[] times = new long[members.size()];
-    Arrays.setAll(times, index -> getNanos.applyAsLong(grantors.get(members.get(index))));
+    Arrays.setAll(times, index -> getNanos.applyAsLong(members.get(index)));
     Arrays.sort(times);
     return times[times.length - quorum];
   }

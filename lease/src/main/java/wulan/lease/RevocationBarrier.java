@@ -21,8 +21,8 @@ import wulan.state.node.NodeInfo;
  *
  * <p>A version is acknowledged when every node that may hold a lease has applied it, or {@link
  * LeaseTimeouts#REVOCATION_NANOS} after at least half of every listed group has (rule 6). Fewer
- * witnesses can suffice if they are closed (rules 14 and 17). A closed or refused connection proves
- * nothing, because a firewall causes it too.
+ * witnesses can suffice if they are closed (rules 14 and 17) or mandatory (rule 19). A closed or
+ * refused connection proves nothing, because a firewall causes it too.
  */
 public final class RevocationBarrier {
   /** The versions of one heartbeat. Those of two messages would not describe the same moment. */
@@ -208,6 +208,10 @@ public final class RevocationBarrier {
     if (!group.minorityIds().isEmpty()) {
       version =
           Math.max(version, computeBlockingVersion(group.listMinority(), 1, getClosedVersion));
+    }
+    Grantor mandatoryWitness = group.findMandatoryWitness();
+    if (mandatoryWitness != null) {
+      version = Math.max(version, computeGrantorVersion(mandatoryWitness));
     }
     return Math.max(group.createdVersion(), version);
   }

@@ -11,7 +11,7 @@ import wulan.state.lease.GrantorGroup;
 import wulan.state.node.NodeInfo;
 
 /**
- * Decides which closed witnesses of a new group can acknowledge a version (rules 16 and 17).
+ * Decides which closed witnesses of a new group can acknowledge a version (rules 16, 17 and 19).
  * Holders and the barrier both read the result from the group, so safety does not depend on it.
  */
 record WitnessQuorums(ClusterState state, List<Grantor> voters, int formatVersion) {
@@ -25,19 +25,22 @@ record WitnessQuorums(ClusterState state, List<Grantor> voters, int formatVersio
     }
     List<NodeInfo> nodes = listNodes(witnesses);
     // No master is elected after the loss of a domain with most voters. If that is a smaller
-    // domain,
-    // the largest must be able to serve without it.
+    // domain, the largest must be able to serve without it.
     List<NodeInfo> minority =
         listNodesBesideMostVoters(nodes).isEmpty()
             ? WitnessSelector.listMinority(nodes)
             : List.of();
+    // A balanced group of two would need this witness for each lease too, whether it is open or
+    // not.
+    boolean hasMandatoryWitness = minority.size() == 1 && WitnessSelector.canBalance(nodes, nodes);
     return new GrantorGroup(
         GrantorGroup.Kind.WITNESSES,
         witnesses,
         version,
         0,
         computeLargeQuorum(nodes),
-        minority.stream().map(NodeInfo::getId).toList());
+        hasMandatoryWitness ? List.of() : minority.stream().map(NodeInfo::getId).toList(),
+        hasMandatoryWitness ? minority.getFirst().getId() : null);
   }
 
   /** Returns whether only balancing lets writes survive the largest domain of {@code nodes}. */

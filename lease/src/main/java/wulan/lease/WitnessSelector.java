@@ -56,8 +56,9 @@ final class WitnessSelector {
                     .thenComparing(node -> node.slow() && !isMember.test(node)))
             .toList();
     List<NodeInfo> selected = spreadNodes(candidates);
-    if (listMinority(selected).size() > 1 || needsBalancing.test(selected)) {
-      limitLargestDomain(selected, hasTwoComparableZones(candidates));
+    if (canBalance(selected, candidates)
+        && (listMinority(selected).size() > 1 || needsBalancing.test(selected))) {
+      limitLargestDomain(selected);
     }
     current.stream()
         .map(member -> member.findNode(state))
@@ -95,19 +96,21 @@ final class WitnessSelector {
   }
 
   /**
-   * Leaves at most half of {@code selected} in one domain, so that its loss stalls nothing. Unless
-   * {@code dropsAnySurplus} is set, it does nothing if that would drop more than a third of them.
+   * Returns whether one domain has over half of {@code selected}, and its surplus is at most a
+   * third of them or {@code candidates} are in two comparable zones.
    */
-  private static void limitLargestDomain(List<NodeInfo> selected, boolean dropsAnySurplus) {
+  static boolean canBalance(List<NodeInfo> selected, List<NodeInfo> candidates) {
+    int minorityCount = listMinority(selected).size();
+    int surplusCount = selected.size() - 2 * minorityCount;
+    return minorityCount > 0
+        && (3 * surplusCount <= selected.size() || hasTwoComparableZones(candidates));
+  }
+
+  /** Leaves half of {@code selected} in the largest domain, so that its loss stalls nothing. */
+  private static void limitLargestDomain(List<NodeInfo> selected) {
     List<NodeInfo> minority = listMinority(selected);
-    int surplusCount = selected.size() - 2 * minority.size();
-    if (!minority.isEmpty() && (dropsAnySurplus || 3 * surplusCount <= selected.size())) {
-      selected.removeAll(
-          selected.stream()
-              .filter(node -> !minority.contains(node))
-              .skip(minority.size())
-              .toList());
-    }
+    selected.removeAll(
+        selected.stream().filter(node -> !minority.contains(node)).skip(minority.size()).toList());
   }
 
   /** Returns the {@code nodes} outside a domain that has more than half of them, if one has. */

@@ -30,6 +30,8 @@ class LeaseGrantorTest {
     state = TestStates.applyChanges(state, List.of());
     grantor = grantor.applyState(state, List.of(new StateChange.ChangeBackups(change)));
     LeaseRequest request = new LeaseRequest(state.clusterUuid(), 1, state.lineage().position());
-    return grantor.handleRequest(node.identity(), request, 0).requiredVersion();
+    return grantor
+        .handleRequest(node.identity(), request, 0, new LeaseHolder(node.identity()))
+        .requiredVersion();
   }
 }

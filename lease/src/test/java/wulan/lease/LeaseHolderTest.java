@@ -113,7 +113,13 @@ class LeaseHolderTest {
   void openWitnessCountsOnlyInTheSameGeneration(long generationDifference, boolean expectsLease) {
     GrantorGroup group =
         new GrantorGroup(
-            GrantorGroup.Kind.WITNESSES, TestStates.listGrantors(witnesses), 3, 0, 3, List.of());
+            GrantorGroup.Kind.WITNESSES,
+            TestStates.listGrantors(witnesses),
+            3,
+            0,
+            3,
+            List.of(),
+            null);
     state =
         TestStates.applyChanges(
             state,
@@ -124,7 +130,7 @@ class LeaseHolderTest {
     long sentNanos = startRound().request().sentNanos();
     holder.handleReply(
         witnesses.getLast().identity(),
-        new LeaseReply(identity.bootId(), sentNanos, 0, position, 100),
+        new LeaseReply(identity.bootId(), sentNanos, 0, position, 100, null),
         state);
     startRound();
 
@@ -168,7 +174,8 @@ class LeaseHolderTest {
         round.request().sentNanos(),
         requiredVersion,
         state.lineage().position(),
-        0);
+        0,
+        null);
   }
 
   private static List<NodeAddress> listAddresses(List<NodeInfo> nodes) {

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import wulan.lease.LeaseReply;
 import wulan.master.protocol.Heartbeat;
 import wulan.runtime.Cancellable;
@@ -221,6 +222,47 @@ class ClosedWitnessScenarioTest {
     fixture.isolateNodes(side);
 
     assertNothingIsAcknowledged();
+  }
+
+  /**
+   * Rule 18. The primary opens after the removal. The island's other node lacks the removal, but
+   * has applied all that is required of itself, so it counts the primary as open.
+   */
+  @Test
+  void openWitnessIsRelayedOnlyWithItsVersion() {
+    startCluster(3);
+    fixture.blockPublications(island);
+    fixture.separateCopies();
+    assertReplicaStaysFenced();
+    fixture.cluster.listMasters().forEach(fixture::stopNode);
+
+    fixture.assertReplicaGetsNoLease();
+    assertThat(fixture.hasLease(island.getLast())).isTrue();
+  }
+
+  /** Rule 18. The island's other node knows the open witnesses of the replaced group. */
+  @Test
+  void relayedWitnessIsOpenOnlyForItsGroup() {
+    startCluster(3);
+    long groupVersion = fixture.getWitnessGroup().createdVersion();
+    fixture.blockPublications(List.of(island.getLast()));
+    fixture.openWitnesses();
+    simulation.runFor(TIMEOUT_NANOS);
+    assertThat(fixture.getWitnessGroup().createdVersion()).isGreaterThan(groupVersion);
+    fixture.isolateNodes(island);
+
+    assertReplicaStaysFenced();
+  }
+
+  /** Rule 19. */
+  @ParameterizedTest
+  @ValueSource(strings = {"aab", "aaab"})
+  void largerZoneGrantsNoLeaseWithoutAnOpenMandatoryWitness(String dataZones) {
+    startZonedCluster("abc", dataZones);
+    fixture.openWitnesses();
+    fixture.isolateNodes(island);
+
+    assertLargerZoneStaysFenced();
   }
 
   /** Grantors lag, open and restart at random, under metadata changes and drifting clocks. */

@@ -299,6 +299,15 @@ final class LeaseFixture {
     return cluster.listNodes().stream().filter(node -> node.getZone().equals(zone)).toList();
   }
 
+  /** Stops {@code stoppedZone} while the master of {@code pausedZone} is paused for 0.5 s. */
+  void stopZoneAndPauseMaster(String stoppedZone, String pausedZone) {
+    SimulatedNode master = listZone(pausedZone).getFirst();
+    master.getMachine().setPaused(true);
+    listZone(stoppedZone).forEach(this::stopNode);
+    simulation.runFor(Nanos.ofMillis(500));
+    master.getMachine().setPaused(false);
+  }
+
   GrantorGroup getWitnessGroup() {
     return getState().grantors().findCurrentGroup(GrantorGroup.Kind.WITNESSES);
   }

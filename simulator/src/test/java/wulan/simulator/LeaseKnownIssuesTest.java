@@ -74,6 +74,17 @@ class LeaseKnownIssuesTest {
 
   @Test
   @ExpectedToFail(
+      value = "An open minority acknowledges nothing, and one witness of six is not mandatory.",
+      withExceptions = AssertionError.class)
+  void writesSurviveAMuchLargerZoneAndAPausedMaster() {
+    startZonedCluster("abc", "aaaaab");
+    fixture.stopZoneAndPauseMaster("a", "c");
+
+    assertWriteSucceeds();
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "Zones of 3 and 1 nodes have two witnesses if the smaller one has most masters.",
       withExceptions = AssertionError.class)
   void writesSurviveBothWitnessesOfUnequalZones() {

@@ -112,6 +112,44 @@ class WitnessLossScenarioTest {
     assertReplicaServes();
   }
 
+  /** Rule 18. Only the primary gets the replies of both other witnesses. */
+  @Test
+  void searchesSurviveAllMastersWithABrokenLink() {
+    startCluster(3);
+    fixture.separateNodes(List.of(fixture.replica), fixture.otherNodes);
+    fixture.simulation.runFor(Nanos.ofSeconds(5));
+    fixture.cluster.listMasters().forEach(fixture::stopNode);
+
+    assertReplicaServes();
+    assertThat(fixture.cluster.listDataNodes()).allMatch(fixture::hasLease);
+  }
+
+  /** Rule 18. The replica is paused for the whole time in which the third witness is open. */
+  @Test
+  void pausedNodeServesAfterAllMastersAndLaterADataNode() {
+    startCluster(3);
+    fixture.replica.getMachine().setPaused(true);
+    fixture.cluster.listMasters().forEach(fixture::stopNode);
+    fixture.simulation.runFor(Nanos.ofSeconds(2));
+    fixture.stopNode(fixture.otherNodes.getFirst());
+    fixture.simulation.runFor(Nanos.ofSeconds(1));
+    fixture.replica.getMachine().setPaused(false);
+
+    assertReplicaServes();
+  }
+
+  /** Rules 17 and 18. */
+  @Test
+  void searchesSurviveAllMastersWithABrokenLinkToTheMinority() {
+    startZonedCluster("abc", "aaaaab");
+    fixture.separateNodes(List.of(fixture.otherNodes.getFirst()), fixture.listZone("b"));
+    fixture.simulation.runFor(Nanos.ofSeconds(5));
+    fixture.cluster.listMasters().forEach(fixture::stopNode);
+    fixture.simulation.runFor(Nanos.ofSeconds(3));
+
+    assertThat(fixture.cluster.listDataNodes()).allMatch(fixture::hasLease);
+  }
+
   /** Rule 13. */
   @Test
   void searchesSurviveTwoMastersAndADataNodeAtOnce() {
@@ -171,6 +209,16 @@ class WitnessLossScenarioTest {
     assertThat(fixture.getWitnessGroup().members()).hasSize(dataZones.length());
     fixture.stopNode(fixture.cluster.listDataNodes().getLast());
     fixture.stopNode(fixture.otherNodes.getFirst());
+
+    assertWriteSucceeds();
+  }
+
+  /** Rule 19. The pause of a second master opens the witness of the smaller zone. */
+  @ParameterizedTest
+  @ValueSource(strings = {"aab", "aaab"})
+  void writesSurviveTheLargerZoneAndAPausedMaster(String dataZones) {
+    startZonedCluster("abc", dataZones);
+    fixture.stopZoneAndPauseMaster("a", "c");
 
     assertWriteSucceeds();
   }

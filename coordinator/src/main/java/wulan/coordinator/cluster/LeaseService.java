@@ -154,7 +154,7 @@ final class LeaseService {
     LeaseReply reply =
         view.isSurrendered()
             ? null
-            : applier.getGrantor().handleRequest(sender, request, voterLossVersion);
+            : applier.getGrantor().handleRequest(sender, request, voterLossVersion, holder);
     if (reply != null) {
       requestListener.accept(sender);
       recordPosition(sender, request.position());

@@ -1,6 +1,7 @@
 package wulan.state.lease;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import wulan.runtime.Invariants;
 import wulan.runtime.NodeId;
 import wulan.runtime.codec.Since;
@@ -15,6 +16,7 @@ import wulan.runtime.codec.TypeId;
  *     confirmed it, or 0 if a majority always suffices
  * @param minorityIds the witnesses outside a zone or host that has over half of them, of which one
  *     must have confirmed a round or be open; or none if that is not needed
+ * @param mandatoryId a witness that must confirm each round even if it is open, or null
  */
 public record GrantorGroup(
     Kind kind,
@@ -22,7 +24,8 @@ public record GrantorGroup(
     long createdVersion,
     long replacedVersion,
     @Since(5) int largeQuorum,
-    @Since(5) List<NodeId> minorityIds) {
+    @Since(5) List<NodeId> minorityIds,
+    @Since(5) @Nullable NodeId mandatoryId) {
   /** A state has at most one current group of each kind. */
   public enum Kind {
     /** The voters of the Raft group. */
@@ -44,7 +47,7 @@ public record GrantorGroup(
 
   /** Creates a group of which a majority always suffices. */
   public GrantorGroup(Kind kind, List<Grantor> members, long createdVersion, long replacedVersion) {
-    this(kind, members, createdVersion, replacedVersion, 0, List.of());
+    this(kind, members, createdVersion, replacedVersion, 0, List.of(), null);
   }
 
   /** Returns whether a witness that reports {@code openedVersion} is open for this group. */
@@ -61,16 +64,23 @@ public record GrantorGroup(
     return members.stream().filter(member -> minorityIds.contains(member.id())).toList();
   }
 
+  public @Nullable Grantor findMandatoryWitness() {
+    return mandatoryId == null
+        ? null
+        : members.stream().filter(member -> member.id().equals(mandatoryId)).findAny().orElse(null);
+  }
+
   public boolean isCurrent() {
     return replacedVersion == 0;
   }
 
   public GrantorGroup withReplacedVersion(long version) {
-    return new GrantorGroup(kind, members, createdVersion, version, largeQuorum, minorityIds);
+    return new GrantorGroup(
+        kind, members, createdVersion, version, largeQuorum, minorityIds, mandatoryId);
   }
 
   public GrantorGroup withMembers(List<Grantor> newMembers) {
     return new GrantorGroup(
-        kind, newMembers, createdVersion, replacedVersion, largeQuorum, minorityIds);
+        kind, newMembers, createdVersion, replacedVersion, largeQuorum, minorityIds, mandatoryId);
   }
 }
