@@ -25,12 +25,14 @@ import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryVisitor;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.search.highlight.DefaultEncoder;
+import org.apache.lucene.search.highlight.Encoder;
 import org.apache.lucene.search.highlight.SimpleHTMLEncoder;
 import org.apache.lucene.search.vectorhighlight.BoundaryScanner;
 import org.apache.lucene.search.vectorhighlight.BreakIteratorBoundaryScanner;
 import org.apache.lucene.search.vectorhighlight.FieldFragList;
 import org.apache.lucene.search.vectorhighlight.FieldFragList.WeightedFragInfo;
 import org.apache.lucene.search.vectorhighlight.FieldPhraseList;
+import org.apache.lucene.search.vectorhighlight.FieldPhraseList.WeightedPhraseInfo.Toffs;
 import org.apache.lucene.search.vectorhighlight.FieldQuery;
 import org.apache.lucene.search.vectorhighlight.FieldTermStack;
 import org.apache.lucene.search.vectorhighlight.SimpleBoundaryScanner;
@@ -132,6 +134,32 @@ final class VectorHighlighting extends SimpleFragmentsBuilder {
       fragments.sort(Comparator.comparingDouble(fragment -> -fragment.getTotalBoost()));
     }
     return fragments;
+  }
+
+  /** Lucene fails on terms with overlapping offsets, as the words of a synonym can have. */
+  @Override
+  protected String makeFragment(
+      StringBuilder buffer,
+      int[] index,
+      Field[] fields,
+      WeightedFragInfo fragment,
+      String[] preTags,
+      String[] postTags,
+      Encoder encoder) {
+    int previousEnd = 0;
+    for (WeightedFragInfo.SubInfo phrase : fragment.getSubInfos()) {
+      List<Toffs> ranges = List.copyOf(phrase.termsOffsets());
+      phrase.termsOffsets().clear();
+      for (Toffs range : ranges) {
+        if (range.getStartOffset() >= previousEnd || range.getEndOffset() > previousEnd) {
+          phrase
+              .termsOffsets()
+              .add(new Toffs(Math.max(previousEnd, range.getStartOffset()), range.getEndOffset()));
+          previousEnd = range.getEndOffset();
+        }
+      }
+    }
+    return super.makeFragment(buffer, index, fields, fragment, preTags, postTags, encoder);
   }
 
   @Override

@@ -44,6 +44,7 @@ public record SavedQueryFields(String path) {
             names,
             observedSchema ->
                 QueryCompiler.createForSavedQuery(observedSchema, 0)
+                    .setLimitsNesting(!IS_COPY.isBound())
                     .compileQuery(saved.getQuery()));
     String dynamic = schema.getMapping().root().findString("dynamic");
     if (IS_COPY.isBound() && (dynamic == null || dynamic.equals("true"))) {
@@ -72,7 +73,7 @@ public record SavedQueryFields(String path) {
               });
       requirements =
           new RequirementExtractor(schema, compiled.readsClock).extractRequirements(compiled.query);
-    } catch (WulanException _) {
+    } catch (WulanException | StackOverflowError _) {
       requirements = Requirements.NONE;
     }
     if (saved.readsIndexSettings()) {

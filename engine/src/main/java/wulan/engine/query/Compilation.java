@@ -100,6 +100,11 @@ final class Compilation {
   /** Set by a clause whose matches or scores are not proportional to an outer boost. */
   boolean movesBoostsInside;
 
+  /** Whether a phrase with synonyms may have a clause for each path; see {@link Phrases}. */
+  boolean expandsPhrases = true;
+
+  boolean hasExpandedPhrase;
+
   /** Describes a part of the query that analysis versions before 3 read differently, or is null. */
   @Nullable String version3Syntax;
 
@@ -115,8 +120,21 @@ final class Compilation {
 
   /** Compiles a whole query, whose matches do not depend on whether its scores are needed. */
   Query compileRoot(wulan.api.query.Query query) {
-    Query compiled = compileQuery(query);
+    Query compiled = compileWithinClauseLimit(query);
     return movesBoostsInside ? CombinedScoreQuery.moveBoostsInside(compiled, 1) : compiled;
+  }
+
+  /** Compiles a whole query, and again without expanded phrases if it has too many clauses. */
+  Query compileWithinClauseLimit(wulan.api.query.Query query) {
+    Query compiled = compileQuery(query);
+    if (!hasExpandedPhrase || !Phrases.canExceedClauseLimit(compiled)) {
+      return compiled;
+    }
+    expandsPhrases = false;
+    leafCount = 0;
+    innerHitsQueries.clear();
+    percolateQueries.clear();
+    return compileQuery(query);
   }
 
   static Query applyBoost(Query query, float boost) {

@@ -168,7 +168,7 @@ class FieldMatch {
     } else if (graph.hasUnequalAlternatives()) {
       compilation.countLeaf();
       sections = graph.listSections();
-      phrase = Phrases.createGraphQuery(field, sections, slop, expansionCount);
+      phrase = Phrases.createGraphQuery(compilation, field, sections, slop, expansionCount);
     } else {
       compilation.countLeaf();
       phrase = Phrases.createPhraseQuery(field, termsByPosition, slop, expansionCount);
@@ -185,6 +185,11 @@ class FieldMatch {
     if (alternative != null) {
       compilation.countLeaf();
       phrases.add(Phrases.createPhraseQuery(field, alternative, slop, expansionCount));
+      if (slop > 0) {
+        // Lucene's sloppy phrase can miss an exact match if its terms repeat.
+        compilation.countLeaf();
+        phrases.add(Phrases.createPhraseQuery(field, alternative, 0, expansionCount));
+      }
     }
     for (NavigableMap<Integer, List<BytesRef>> enclosing :
         document.listEnclosingPhrases(sections)) {

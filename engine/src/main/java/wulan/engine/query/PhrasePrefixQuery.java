@@ -47,14 +47,7 @@ public final class PhrasePrefixQuery extends Query {
     TermsEnum iterator = terms.iterator();
     Set<Term> expansions = new LinkedHashSet<>();
     for (Term prefix : termsByPosition.lastEntry().getValue()) {
-      BytesRef term =
-          iterator.seekCeil(prefix.bytes()) == TermsEnum.SeekStatus.END ? null : iterator.term();
-      while (term != null
-          && StringHelper.startsWith(term, prefix.bytes())
-          && expansions.size() < expansionCount) {
-        expansions.add(new Term(prefix.field(), term));
-        term = iterator.next();
-      }
+      addExpansions(iterator, prefix, expansionCount, expansions);
     }
     if (expansions.isEmpty()) {
       return Compilation.MATCH_NONE;
@@ -62,6 +55,19 @@ public final class PhrasePrefixQuery extends Query {
     NavigableMap<Integer, List<Term>> expanded = new TreeMap<>(termsByPosition);
     expanded.put(termsByPosition.lastKey(), List.copyOf(expansions));
     return Phrases.createMultiPhraseQuery(expanded, slop);
+  }
+
+  /** Adds the first terms with {@code prefix}, until {@code expansions} has {@code maxCount}. */
+  static void addExpansions(TermsEnum iterator, Term prefix, int maxCount, Set<Term> expansions)
+      throws IOException {
+    BytesRef term =
+        iterator.seekCeil(prefix.bytes()) == TermsEnum.SeekStatus.END ? null : iterator.term();
+    while (term != null
+        && StringHelper.startsWith(term, prefix.bytes())
+        && expansions.size() < maxCount) {
+      expansions.add(new Term(prefix.field(), term));
+      term = iterator.next();
+    }
   }
 
   /** Returns a query with the same positions and no limit on expansions, for highlighting. */

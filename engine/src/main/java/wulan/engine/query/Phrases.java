@@ -3,12 +3,8 @@ package wulan.engine.query;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.IdentityHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.queries.spans.SpanMultiTermQueryWrapper;
@@ -23,6 +19,7 @@ import org.apache.lucene.search.MultiPhraseQuery;
 import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.PrefixQuery;
 import org.apache.lucene.search.Query;
+import org.apache.lucene.search.QueryVisitor;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.analysis.TokenGraph;
@@ -66,10 +63,65 @@ final class Phrases {
     return phrase.build();
   }
 
-  /** Builds the query for {@link TokenGraph#listSections}, with the scores of OpenSearch. */
+  /** Builds the query for {@link TokenGraph#listSections}. */
   static Query createGraphQuery(
-      SchemaField field, List<List<TokenGraph.Path>> sections, int slop, int expansionCount) {
+      Compilation compilation,
+      SchemaField field,
+      List<List<TokenGraph.Path>> sections,
+      int slop,
+      int expansionCount) {
     checkPositions(field);
+    if (compilation.expandsPhrases) {
+      try {
+        Query query = createExpandedQuery(field, sections, slop, expansionCount);
+        compilation.hasExpandedPhrase = true;
+        return query;
+      } catch (IndexSearcher.TooManyClauses _) {
+        // A GraphPhraseQuery has the same hits, and is one clause.
+      }
+    }
+    return new GraphPhraseQuery(
+        field.getPath(), PhraseGraph.createGraph(sections), slop, expansionCount);
+  }
+
+  /**
+   * Returns whether a searcher can refuse {@code query}, once the prefixes of its spans are
+   * expanded.
+   */
+  static boolean canExceedClauseLimit(Query query) {
+    var counter =
+        new QueryVisitor() {
+          long clauseCount;
+
+          @Override
+          public void visitLeaf(Query leaf) {
+            clauseCount++;
+          }
+
+          @Override
+          public void consumeTerms(Query leaf, Term... terms) {
+            clauseCount++;
+          }
+
+          @Override
+          public QueryVisitor getSubVisitor(BooleanClause.Occur occur, Query parent) {
+            if (parent instanceof SpanMultiTermQueryWrapper<?> prefix
+                && prefix.getRewriteMethod()
+                    instanceof SpanMultiTermQueryWrapper.TopTermsSpanBooleanQueryRewrite rewrite) {
+              clauseCount += rewrite.getSize() - 1;
+            }
+            return this;
+          }
+        };
+    query.visit(counter);
+    return counter.clauseCount > IndexSearcher.getMaxClauseCount();
+  }
+
+  /**
+   * Returns a query with the scores of OpenSearch, whose clauses can multiply with each section.
+   */
+  private static Query createExpandedQuery(
+      SchemaField field, List<List<TokenGraph.Path>> sections, int slop, int expansionCount) {
     boolean hasGapAlternative =
         sections.stream()
             .anyMatch(paths -> paths.size() > 1 && paths.stream().anyMatch(TokenGraph.Path::isGap));
@@ -83,51 +135,14 @@ final class Phrases {
           field, needsCombinations ? List.of(combinePaths(sections)) : sections, expansionCount);
     }
     BooleanQuery.Builder anyPhrase = new BooleanQuery.Builder();
-    for (NavigableMap<Integer, List<BytesRef>> phrase : listPhrases(sections)) {
-      if (!phrase.isEmpty()) {
+    for (TokenGraph.Path path : combinePaths(sections)) {
+      if (!path.isGap()) {
         anyPhrase.add(
-            createPhraseQuery(field, phrase, slop, expansionCount), BooleanClause.Occur.SHOULD);
+            createPhraseQuery(field, path.getTermsByPosition(), slop, expansionCount),
+            BooleanClause.Occur.SHOULD);
       }
     }
     return anyPhrase.build();
-  }
-
-  /**
-   * Returns the terms by position of each path through all sections. If those exceed the clause
-   * limit, the alternatives of one term in a section share a phrase, which has the same hits.
-   */
-  private static List<NavigableMap<Integer, List<BytesRef>>> listPhrases(
-      List<List<TokenGraph.Path>> sections) {
-    if (countCombinedTerms(sections) <= IndexSearcher.getMaxClauseCount()) {
-      return combinePaths(sections).stream().map(TokenGraph.Path::getTermsByPosition).toList();
-    }
-    // One placeholder stands for all single terms of a section.
-    IdentityHashMap<BytesRef, List<BytesRef>> termsByPlaceholder = new IdentityHashMap<>();
-    List<List<TokenGraph.Path>> reduced = new ArrayList<>();
-    for (List<TokenGraph.Path> paths : sections) {
-      List<TokenGraph.Path> kept = new ArrayList<>();
-      Set<BytesRef> singleTerms = new LinkedHashSet<>();
-      for (TokenGraph.Path path : paths) {
-        if (path.terms().size() == 1 && !path.isGap()) {
-          singleTerms.add(requireNonNull(path.terms().getFirst()));
-        } else {
-          kept.add(path);
-        }
-      }
-      if (!singleTerms.isEmpty()) {
-        BytesRef placeholder = new BytesRef();
-        termsByPlaceholder.put(placeholder, List.copyOf(singleTerms));
-        kept.add(new TokenGraph.Path(Collections.singletonList(placeholder)));
-      }
-      reduced.add(kept);
-    }
-    List<NavigableMap<Integer, List<BytesRef>>> phrases =
-        combinePaths(reduced).stream().map(TokenGraph.Path::getTermsByPosition).toList();
-    phrases.forEach(
-        phrase ->
-            phrase.replaceAll(
-                (_, terms) -> termsByPlaceholder.getOrDefault(terms.getFirst(), terms)));
-    return phrases;
   }
 
   /**
@@ -160,7 +175,7 @@ final class Phrases {
   }
 
   /** Returns every path through all sections. */
-  private static List<TokenGraph.Path> combinePaths(List<List<TokenGraph.Path>> sections) {
+  static List<TokenGraph.Path> combinePaths(List<List<TokenGraph.Path>> sections) {
     List<TokenGraph.Path> combinations = List.of(new TokenGraph.Path(List.of()));
     for (List<TokenGraph.Path> paths : sections) {
       TokenGraph.checkClauseCount((long) combinations.size() * paths.size());

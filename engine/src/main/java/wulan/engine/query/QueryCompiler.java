@@ -50,6 +50,7 @@ public final class QueryCompiler {
   private @Nullable KnnScope knnScope;
   private @Nullable IndexSchema validatedSchema;
   private boolean isConfined;
+  private boolean limitsNesting;
   private volatile boolean readClock;
 
   /**
@@ -86,6 +87,19 @@ public final class QueryCompiler {
   public QueryCompiler setConfined(boolean newConfined) {
     isConfined = newConfined;
     return this;
+  }
+
+  /**
+   * Sets whether the depth of a {@code simple_query_string} is limited to one that every stack can
+   * hold. Release 0.4.0 has stored deeper ones, so only a new saved search has that limit.
+   */
+  public QueryCompiler setLimitsNesting(boolean newLimitsNesting) {
+    limitsNesting = newLimitsNesting;
+    return this;
+  }
+
+  boolean limitsNesting() {
+    return limitsNesting;
   }
 
   boolean isConfined() {
@@ -154,7 +168,14 @@ public final class QueryCompiler {
       throw createFailure("failed to create query: " + reason);
     } catch (RuntimeException exception) {
       throw translateFailure(exception);
+    } catch (StackOverflowError _) {
+      throw createNestingFailure();
     }
+  }
+
+  /** Returns the 400 for a query that has overflowed the stack. */
+  public static WulanException createNestingFailure() {
+    return WulanException.createIllegalArgument("the query is nested too deeply to be executed");
   }
 
   /** Returns false for a rejection, a cancellation or a timeout, which no query is at fault for. */
@@ -182,7 +203,7 @@ public final class QueryCompiler {
   public FetchClauses collectFetchClauses(
       wulan.api.query.Query query, @Nullable String nestedPath) {
     Compilation compilation = new Compilation(this, nestedPath);
-    compilation.compileQuery(query);
+    compilation.compileWithinClauseLimit(query);
     return new FetchClauses(
         compilation.namedQueries, compilation.innerHitsQueries, compilation.percolateQueries);
   }

@@ -41,7 +41,9 @@ final class SimpleQueryStringCompiler extends SimpleQueryParser {
   Query compileQuery() {
     QuerySyntax.checkSize(query.match().text());
     Query parsed = parse(query.match().text());
-    checkNesting(parsed, 1);
+    if (compilation.compiler.limitsNesting()) {
+      checkNesting(parsed, 1);
+    }
     return compilation.minimumShouldMatch.applyToText(parsed, options.minimumShouldMatch());
   }
 

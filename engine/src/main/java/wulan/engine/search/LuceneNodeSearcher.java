@@ -541,7 +541,7 @@ public final class LuceneNodeSearcher implements NodeSearcher {
     } catch (WulanException | CorruptRecordException exception) {
       throw exception;
     } catch (StackOverflowError _) {
-      throw WulanException.createIllegalArgument("the search is nested too deeply to be executed");
+      throw QueryCompiler.createNestingFailure();
     } catch (IOException | RuntimeException exception) {
       if (exception instanceof RuntimeException unchecked
           && QueryCompiler.translateFailure(unchecked) instanceof WulanException refusal) {

@@ -34,6 +34,8 @@ public record SourceMatcher(IndexSchemas schemas) implements FilterCompiler {
         return !slots.isEmpty();
       } catch (IOException exception) {
         throw new UncheckedIOException(exception);
+      } catch (StackOverflowError _) {
+        throw QueryCompiler.createNestingFailure();
       }
     };
   }

@@ -510,6 +510,149 @@ class OwnTextTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"lowercase, 4", "lowercase, 5", "flat, 4", "flat, 5"})
+  void answersAPhraseOfManyWordsWithEnclosedSynonyms(String indexFilter, int version)
+      throws IOException {
+    analysisVersion = version;
+    String text = "ny ac ny ac ny ac ny";
+    List<String> titles =
+        List.of(text, "ny ac ny ac red red red red red red red red ny ac ny", "ny ac ny");
+    try (LocalIndices indices =
+        createIndices("enclosed", createEnclosedDefinition(indexFilter), titles)) {
+      for (String query : QUERIES.subList(0, 3)) {
+        JsonNode response = runSearch(indices, query.formatted(text));
+        assertThat(listIds(response)).as("%s: %s", query, response).containsExactly(text);
+      }
+    }
+  }
+
+  @Test
+  void answersPhrasesThatExceedTheClauseLimitOnlyTogether() throws IOException {
+    String text = "ny ac ny ac ny";
+    String phrase = QUERIES.get(1).formatted(text);
+    String query = "{'dis_max': {'queries': [%s, %s]}}".formatted(phrase, phrase.replace("1", "2"));
+    try (LocalIndices indices =
+        createIndices("together", createEnclosedDefinition("lowercase"), List.of(text, "ny ac"))) {
+      assertThat(listIds(runSearch(indices, query))).containsExactly(text);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"unified", "plain"})
+  void highlightsAPhraseWhosePathsExceedTheClauseLimit(String highlighter) throws IOException {
+    String words = "ny air conditioner york ac ny ac new york city bike";
+    try (LocalIndices indices =
+        createIndices(
+            "highlight",
+            createEnclosedDefinition("lowercase"),
+            List.of("ac x x x " + words + " x x x ac"))) {
+      for (String query : QUERIES.subList(0, 3)) {
+        JsonNode response =
+            indices.runSearch(
+                parseJson(
+                    "{'query': %s, 'highlight': {'type': '%s', 'number_of_fragments': 0, 'fields': {'title': {}}}}"
+                        .formatted(
+                            query.formatted(
+                                "ny ac ny ac ny ac ny "
+                                    + (query.contains("prefix") ? "bi" : "bike")),
+                            highlighter)),
+                false);
+        assertThat(response.at("/hits/hits/0/highlight/title/0").asText())
+            .as("%s: %s", query, response)
+            .isEqualTo("ac x x x " + words.replaceAll("\\w+", "<em>$0</em>") + " x x x ac");
+      }
+    }
+  }
+
+  @Test
+  void findsItsOwnTextWithASlopIfIndexedSynonymsRepeatATerm() throws IOException {
+    List<String> filters = List.of("flat", "keyword_repeat", "porter_stem", "remove_duplicates");
+    ObjectNode definition = createDefinition(filters, filters.subList(1, filters.size()), "text");
+    setFlatRules(definition, "s0, case case, red case", "s1, cars cars, york cell york");
+    String text = "s1 the red case s0 s1 the";
+    try (LocalIndices indices = createIndices("repeated", definition, List.of(text))) {
+      String query = "{'match_phrase': {'title': {'query': '%s', 'slop': 2}}}".formatted(text);
+
+      assertThat(listIds(runSearch(indices, query))).containsExactly(text);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The filter gives each term of an indexed synonym a position of its own.",
+      withExceptions = AssertionError.class)
+  void findsAPhraseThatEndsInsideASynonymBeforeAShingleFilter() throws IOException {
+    assertFindsPhrase("shingle", "hp phone", "hp phone case");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The filter removes the repeated terms of a synonym with their positions.",
+      withExceptions = AssertionError.class)
+  void findsAPhraseWithARepeatedSynonymBeforeAUniqueFilter() throws IOException {
+    assertFindsPhrase("unique", "hp cheap", "hp cars bike hp cheap");
+  }
+
+  private void assertFindsPhrase(String filter, String text, String title) throws IOException {
+    ObjectNode definition =
+        createDefinition(List.of("flat", filter), List.of("flat", filter), "text");
+    setFlatRules(definition, "hp, cell phone", "phone case, cover");
+    try (LocalIndices indices = createIndices("renumbered", definition, List.of(title))) {
+      assertThat(listIds(runSearch(indices, QUERIES.get(0).formatted(text))))
+          .containsExactly(title);
+    }
+  }
+
+  @Test
+  void highlightsASloppyPhraseOfOverlappingSynonymsWithTermVectors() throws IOException {
+    analysisVersion = 4;
+
+    assertThat(
+            highlightSloppyPhrase(List.of("flat", "long"), "s0 s1", "s0, ccc aaa", "s1, dd dd ccc"))
+        .isEqualTo("<em>s0 s1</em>");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "Lucene's fast vector highlighter needs the terms of a phrase to follow each other in the term vector.",
+      withExceptions = AssertionError.class)
+  void highlightsASloppyPhraseOfIndexedSynonymsWithTermVectors() throws IOException {
+    assertThat(highlightSloppyPhrase(List.of("flat"), "case case", "s0, red bike, case"))
+        .contains("<em>");
+  }
+
+  private String highlightSloppyPhrase(List<String> filters, String text, String... rules)
+      throws IOException {
+    ObjectNode definition = createDefinition(filters, filters, "text");
+    setFlatRules(definition, rules);
+    definition
+        .withObject("/mappings/properties/title")
+        .put("term_vector", "with_positions_offsets");
+    try (LocalIndices indices = createIndices("vectors", definition, List.of(text))) {
+      String search =
+          "{'query': {'match_phrase': {'title': {'query': '%s', 'slop': 2}}}, 'highlight': {'type': 'fvh', 'fields': {'title': {}}}}";
+      return indices
+          .runSearch(parseJson(search.formatted(text)), false)
+          .at("/hits/hits/0/highlight/title/0")
+          .asText();
+    }
+  }
+
+  private static void setFlatRules(ObjectNode definition, String... rules) {
+    ArrayNode synonyms =
+        definition.withObject("/settings/analysis/filter/flat").putArray("synonyms");
+    Stream.of(rules).forEach(synonyms::add);
+  }
+
+  private static ObjectNode createEnclosedDefinition(String indexFilter) {
+    ObjectNode definition = createDefinition(List.of(indexFilter), List.of("flat"), "text");
+    setFlatRules(
+        definition, "ny, new york, york, new york city", "ac, air conditioner, split ac unit");
+    return definition;
+  }
+
   private static List<String> createRandomChain(Random random) {
     List<String> filters = new ArrayList<>(pickElements(random, OTHER_FILTERS, 3));
     filters.addAll(pickElements(random, SYNONYM_FILTERS, 2));
