@@ -566,9 +566,13 @@ class LiveReindexTest {
         "widened | 2 | 3 | | long:double | double",
         "halved | 1.5 | 2 | | double:half_float | half_float",
         "undated | '2027-01-10' | '2027-01-11' | | 'date_detection':false | text",
-        "detected | '5' | '6' | | 'numeric_detection':true | long"
+        "detected | '5' | '6' | | 'numeric_detection':true | long",
+        "epoch | '2027-01-10' | '1799597816000' | | | date",
+        "mixed | 'B12' | '0812' | 'numeric_detection':true | 'numeric_detection':true | text",
+        "undetected | '0812' | '812' | 'numeric_detection':true | | text",
+        "corrected | '0812' | '812' | string:long | string:keyword | keyword"
       })
-  void keepsTheTypeOfADynamicFieldIfTheDestinationCanInferIt(
+  void keepsTheTypeOfADynamicFieldUnlessItsRulesChange(
       String alias,
       String first,
       String second,
@@ -580,14 +584,33 @@ class LiveReindexTest {
     cluster.sendExpecting(201, "PUT", "/" + alias + "/_doc/a", "{'size':{'v':" + first + "}}");
     cluster.sendExpecting(201, "PUT", "/" + alias + "/_doc/b", "{'size':{'v':" + second + "}}");
     cluster.sendExpecting(200, "POST", "/" + alias + "/_update/a", "{'doc':{'mileage':5}}");
-    cluster.sendExpecting(
-        200, "PUT", "/" + alias + "/_mapping", formatDynamicRule(destinationRule));
 
     assertThat(swapAlias(200, alias, "").path("alias_swapped").asBoolean()).isTrue();
 
     JsonNode mapping = cluster.sendOk("GET", "/" + alias + "/_mapping", null).path(alias + "-2");
     assertThat(mapping.at("/mappings/properties/size/properties/v/type").asText())
         .isEqualTo(expectedType);
+  }
+
+  /** The source gets the corrected rule too, but only after it has mapped the field. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "late-template | 2 | long:double | double",
+        "late-detection | '2027-01-10' | 'date_detection':false | text"
+      })
+  void keepsNoTypeThatTheCommonRulesCannotGive(
+      String alias, String value, String rule, String expectedType) {
+    createIndices(alias, 1, "{'mappings':" + formatDynamicRule(rule) + "}");
+    cluster.sendExpecting(201, "PUT", "/" + alias + "/_doc/a", "{'size':" + value + "}");
+    cluster.sendExpecting(200, "PUT", "/" + alias + "/_mapping", formatDynamicRule(rule));
+
+    swapAlias(200, alias, "");
+
+    JsonNode mapping = cluster.sendOk("GET", "/" + alias + "/_mapping", null).path(alias + "-2");
+    assertThat(mapping.at("/mappings/properties/size/type").asText()).isEqualTo(expectedType);
   }
 
   /** {@code rule} is null, a parameter of a mapping, or a template as JSON_TYPE:FIELD_TYPE. */

@@ -2,6 +2,8 @@ package wulan.master.metadata;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.function.BiFunction;
+import wulan.runtime.WulanException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
@@ -21,14 +23,20 @@ import wulan.state.mapping.FieldType;
 import wulan.state.mapping.Mapping;
 
 /**
- * Chooses among the types that the destination of a live reindex can infer for a field the one that
- * the field has in the source. The job copies the values in another order than clients wrote them,
- * so a first value of 2 would otherwise turn a {@code float} into a {@code long}.
- *
- * @param root that of the destination's mapping
- * @param field of the source
+ * Keeps the type of a field that both indices of a live reindex map dynamically by the same rules.
+ * The job copies the values in another order than clients wrote them, so a first value of 2 would
+ * otherwise turn a {@code float} into a {@code long}.
  */
-record InheritedTypes(FieldMapping root, List<DynamicTemplate> templates, FieldMapping field) {
+final class InheritedTypes {
+  /** The definitions that the dynamic mapping of one index gives one field, by the kind of value. */
+  private record Inference(
+      JsonNode fraction,
+      List<JsonNode> definitions,
+      boolean detectsNumbers,
+      List<String> dateFormats) {}
+
+  private InheritedTypes() {}
+
   /** Returns {@code request} itself unless it adds dynamic fields to such a destination. */
   static PutMappingRequest adaptRequest(
       ClusterState state, IndexMetadata destination, PutMappingRequest request) {
@@ -36,16 +44,16 @@ record InheritedTypes(FieldMapping root, List<DynamicTemplate> templates, FieldM
     if (source == null) {
       return request;
     }
-    FieldMapping root = destination.mapping().root();
-    JsonNode templatesJson = root.findParameter("dynamic_templates");
-    List<DynamicTemplate> templates =
-        templatesJson == null ? List.of() : DynamicTemplate.parseTemplates(templatesJson);
     JsonNode patch = request.patch().deepCopy();
     for (Map.Entry<String, JsonNode> entry : patch.path("properties").properties()) {
       FieldMapping field = source.getField(entry.getKey());
       if (field != null && !field.multiField() && !field.type().isContainer()) {
         entry.setValue(
-            new InheritedTypes(root, templates, field).selectDefinition(entry.getValue()));
+            selectDefinition(
+                field,
+                entry.getValue(),
+                describeInference(source.root(), field),
+                describeInference(destination.mapping().root(), field)));
       }
     }
     return new PutMappingRequest(request.indices(), patch, true);
@@ -62,61 +70,74 @@ record InheritedTypes(FieldMapping root, List<DynamicTemplate> templates, FieldM
     return source == null ? null : source.metadata().mapping();
   }
 
-  private JsonNode selectDefinition(JsonNode inferred) {
+  private static JsonNode selectDefinition(
+      FieldMapping field, JsonNode inferred, Inference source, Inference destination) {
     FieldType inferredType = getType(inferred);
-    if (inferredType.isContainer() || hasSourceType(inferred)) {
+    if (inferredType.isContainer() || definesField(inferred, field)) {
       return inferred;
     }
-    JsonNode fraction = inferDefinition("double", "float");
-    JsonNode string = inferDefinition("string", DynamicTemplate.createStringDefault());
-    List<JsonNode> candidates =
-        new ArrayList<>(
-            List.of(
-                inferDefinition("long", "long"),
-                fraction,
-                inferDefinition("double", "double"),
-                inferDefinition("boolean", "boolean")));
-    if (!isDetectedOnRequest(inferredType)) {
-      candidates.add(string);
-    }
-    // A string that was not detected as a date has a format that the destination does not know.
-    if (root.getBoolean("date_detection", true) && !inferred.equals(string)) {
-      ObjectNode date = Json.createObject().put("type", "date");
-      String format = field.findString("format");
-      candidates.add(inferDefinition("date", format == null ? date : date.put("format", format)));
+    if (source.equals(destination)) {
+      for (JsonNode definition : destination.definitions) {
+        if (definesField(definition, field)) {
+          return definition;
+        }
+      }
     }
     boolean truncates =
         inferredType.isIntegral()
             && field.type().isFloatingPoint()
-            && getType(fraction).isFloatingPoint();
-    return candidates.stream()
-        .filter(this::hasSourceType)
-        .findFirst()
-        .orElse(truncates ? fraction : inferred);
+            && getType(destination.fraction).isFloatingPoint();
+    return truncates ? destination.fraction : inferred;
   }
 
-  /** Returns whether the destination's own parameters ask for strings to get {@code type}. */
-  private boolean isDetectedOnRequest(FieldType type) {
-    return type.isNumeric()
-        ? root.getBoolean("numeric_detection", false)
-        : type == FieldType.DATE
-            && (root.getBoolean("date_detection", false)
-                || root.findParameter("dynamic_date_formats") != null);
+  private static Inference describeInference(FieldMapping root, FieldMapping field) {
+    JsonNode templatesJson = root.findParameter("dynamic_templates");
+    List<DynamicTemplate> templates =
+        templatesJson == null ? List.of() : DynamicTemplate.parseTemplates(templatesJson);
+    BiFunction<String, ObjectNode, JsonNode> infer =
+        (jsonType, defaultDefinition) ->
+            requireNonNullElse(
+                DynamicTemplate.applyFirstMatch(
+                    templates, field.path(), field.getName(), jsonType, defaultDefinition),
+                defaultDefinition);
+    JsonNode fraction = infer.apply("double", createDefinition("float"));
+    List<JsonNode> definitions =
+        new ArrayList<>(
+            List.of(
+                fraction,
+                infer.apply("double", createDefinition("double")),
+                infer.apply("long", createDefinition("long")),
+                infer.apply("boolean", createDefinition("boolean")),
+                infer.apply("string", DynamicTemplate.createStringDefault())));
+    if (root.getBoolean("date_detection", true)) {
+      ObjectNode date = createDefinition("date");
+      String format = field.findString("format");
+      definitions.add(infer.apply("date", format == null ? date : date.put("format", format)));
+    }
+    return new Inference(
+        fraction,
+        definitions,
+        root.getBoolean("numeric_detection", false),
+        root.getList("dynamic_date_formats"));
   }
 
-  private JsonNode inferDefinition(String jsonType, String defaultTypeName) {
-    return inferDefinition(jsonType, Json.createObject().put("type", defaultTypeName));
+  /** Returns whether {@code definition} gives the type and the parameters of {@code field}. */
+  private static boolean definesField(JsonNode definition, FieldMapping field) {
+    if (!definition.path("type").asText().equals(field.getTypeName())) {
+      return false;
+    }
+    ObjectNode patch = Json.createObject();
+    patch.putObject("properties").set(field.path(), definition);
+    try {
+      FieldMapping defined = Mapping.EMPTY.mergePatch(patch).getField(field.path());
+      return defined != null && defined.getParameters().equals(field.getParameters());
+    } catch (WulanException _) {
+      return false; // A template can be invalid for a kind of value that never occurs.
+    }
   }
 
-  private JsonNode inferDefinition(String jsonType, ObjectNode defaultDefinition) {
-    return requireNonNullElse(
-        DynamicTemplate.applyFirstMatch(
-            templates, field.path(), field.getName(), jsonType, defaultDefinition),
-        defaultDefinition);
-  }
-
-  private boolean hasSourceType(JsonNode definition) {
-    return definition.path("type").asText().equals(field.getTypeName());
+  private static ObjectNode createDefinition(String typeName) {
+    return Json.createObject().put("type", typeName);
   }
 
   private static FieldType getType(JsonNode definition) {
