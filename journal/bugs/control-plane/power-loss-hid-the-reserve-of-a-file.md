@@ -4,7 +4,7 @@
 
 **Cause.** An exchange of two files ends with a rename of `NAME.old` to `NAME.tmp`. After a crash before that rename was durable, the next rewrite created a new temporary file, which had no space.
 
-**Fix.** Each writer first takes `NAME.old` back. It does so only if that file differs from the current one, because a crash one step earlier leaves it as a link to the current file.
+**Fix.** Each write first takes `NAME.old` back, and so does each reservation, which a second tester found missing for `wal/end`. It does so only if that file differs from the current one, because a crash one step earlier leaves it as a link to the current file.
 
 **Cost.** A rewrite lists its directory once more. That was not measured.
 

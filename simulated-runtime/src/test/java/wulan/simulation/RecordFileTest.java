@@ -43,6 +43,9 @@ class RecordFileTest {
         disk.losePower(new SplittableRandom(run));
       }
 
+      if (run >= 300) {
+        file.reserveNextWrite();
+      }
       file.writeRecord(new Counter(0));
 
       assertThat(file.readRecord()).isEqualTo(new Counter(0));

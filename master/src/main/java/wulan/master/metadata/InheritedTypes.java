@@ -2,15 +2,15 @@ package wulan.master.metadata;
 
 import static java.util.Objects.requireNonNullElse;
 
-import java.util.function.BiFunction;
-import wulan.runtime.WulanException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Json;
+import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexState;
@@ -28,7 +28,9 @@ import wulan.state.mapping.Mapping;
  * otherwise turn a {@code float} into a {@code long}.
  */
 final class InheritedTypes {
-  /** The definitions that the dynamic mapping of one index gives one field, by the kind of value. */
+  /**
+   * The definitions that the dynamic mapping of one index gives one field, by the kind of value.
+   */
   private record Inference(
       JsonNode fraction,
       List<JsonNode> definitions,

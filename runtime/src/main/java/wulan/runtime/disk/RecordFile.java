@@ -101,13 +101,18 @@ public final class RecordFile<T> {
     }
   }
 
+  private DiskFile openTemporaryFile() throws IOException {
+    disk.reclaimReplacedFile(name + TEMPORARY_SUFFIX, name);
+    return disk.openFile(name + TEMPORARY_SUFFIX);
+  }
+
   /**
    * Durably allocates the space of the next write, so that it succeeds on a full disk. That write
    * keeps the space of the replaced value for the following one. A failure is not an error.
    */
   public void reserveNextWrite() {
     try (DiskFile current = disk.openFile(name);
-        DiskFile next = disk.openFile(name + TEMPORARY_SUFFIX)) {
+        DiskFile next = openTemporaryFile()) {
       int length = (int) current.getSize();
       try {
         next.overwriteBlocks(0, ByteBuffer.allocate(length));
