@@ -1,7 +1,10 @@
 package wulan.runtime;
 
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /** Matches names against patterns in which {@code *} stands for any run of characters. */
 public final class Wildcards {
@@ -25,6 +28,10 @@ public final class Wildcards {
       return false;
     }
     for (int star = firstStar, offset = firstStar; star < lastStar; ) {
+      if (pattern.charAt(star + 1) == '*') {
+        star++;
+        continue;
+      }
       int nextStar = pattern.indexOf('*', star + 1);
       int matchIndex = name.indexOf(pattern.substring(star + 1, nextStar), offset, suffixOffset);
       if (matchIndex < 0) {
@@ -47,6 +54,13 @@ public final class Wildcards {
       }
     }
     return matched;
+  }
+
+  /** As {@link #matchesAny}, in time that is independent of the number of plain names. */
+  public static Predicate<String> createMatcher(Collection<String> patterns) {
+    Set<String> names = new HashSet<>(patterns);
+    List<String> wildcards = patterns.stream().filter(Wildcards::isPattern).toList();
+    return name -> names.contains(name) || matchesAny(wildcards, name);
   }
 
   public static boolean matchesAny(Collection<String> patterns, String name) {

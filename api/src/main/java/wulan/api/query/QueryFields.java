@@ -1,11 +1,13 @@
 package wulan.api.query;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import wulan.runtime.WildcardLimits;
 import wulan.runtime.Wildcards;
 import wulan.runtime.codec.RecordTrees;
 
@@ -26,6 +28,9 @@ public record QueryFields(Set<String> patterns) {
   private static final Pattern QUALIFIED_CLAUSE =
       Pattern.compile(
           "[^\\s():]++:\\s*+(?:\"[^\"]*+\"|\\([^()]*+\\)|[\\[{][^\\]}]*+[\\]}]|[^\\s()]++)|\\b(?:AND|OR|NOT)\\b|[\\s()!&|+-]");
+
+  /** A wildcard that can be a part of a clause's field in a query string. */
+  private static final Pattern FIELD_WILDCARD = Pattern.compile("\\\\\\*|\\*\\s*+:");
 
   public static QueryFields collectFields(Query query) {
     Set<String> patterns = new TreeSet<>();
@@ -61,6 +66,30 @@ public record QueryFields(Set<String> patterns) {
         });
     RecordTrees.listComponents(query, "field").forEach(name -> patterns.add(name.toString()));
     return new QueryFields(patterns);
+  }
+
+  /** Applies {@link WildcardLimits} to a query that is compiled without a deadline. */
+  public static void checkWildcardCount(Query query) {
+    List<Collection<String>> patternLists = new ArrayList<>();
+    RecordTrees.containsRecord(
+        query,
+        part -> {
+          if (part instanceof Query.MultiMatch match) {
+            patternLists.add(match.fields().keySet());
+          } else if (part instanceof Query.MoreLikeThis similar) {
+            patternLists.add(similar.fields());
+          } else if (part instanceof Query.QueryString string) {
+            patternLists.add(
+                FIELD_WILDCARD
+                    .matcher(string.match().text())
+                    .results()
+                    .limit(WildcardLimits.MAX_COUNT_PER_REQUEST + 1)
+                    .map(_ -> "*")
+                    .toList());
+          }
+          return false;
+        });
+    WildcardLimits.checkTotal("fields", patternLists);
   }
 
   /** A key of a {@code flat_object} is read from that field. */

@@ -18,6 +18,7 @@ import org.apache.lucene.search.Sort;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.analysis.IndexAnalyzers;
 import wulan.engine.analysis.NamedAnalyzer;
+import wulan.engine.index.Cancellation;
 import wulan.engineapi.source.ValueSelector;
 import wulan.engineapi.store.Operation;
 import wulan.runtime.Wildcards;
@@ -230,6 +231,7 @@ public class IndexSchema {
       }
       return matches;
     }
+    Cancellation.getCurrent().countSteps(leafPaths.size());
     for (String path : leafPaths) {
       if (Wildcards.matchesPattern(pattern, path)) {
         matches.put(path, requireNonNull(findField(path)));

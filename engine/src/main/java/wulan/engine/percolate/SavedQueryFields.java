@@ -16,6 +16,7 @@ import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.SortedSetDocValues;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.util.BytesRef;
+import wulan.api.query.QueryFields;
 import wulan.dsl.query.QueryParser;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.query.QueryCompiler;
@@ -38,6 +39,7 @@ public record SavedQueryFields(String path) {
   /** Throws a 400 unless {@code saved} can be compiled for {@code schema}. */
   public static void checkQuery(SavedQuery saved, IndexSchema schema) {
     QueryParser.parseQuery(Json.parseJson(saved.getJson())); // Applies the limits of a request.
+    QueryFields.checkWildcardCount(saved.getQuery());
     Set<String> names = new TreeSet<>();
     MappingSignatures.getSignatures(schema)
         .recordLookups(

@@ -8,6 +8,7 @@ import org.apache.lucene.search.TermRangeQuery;
 import org.apache.lucene.util.BytesRef;
 import wulan.api.query.Query.Range;
 import wulan.engine.document.IndexSchema;
+import wulan.engine.index.Cancellation;
 import wulan.engine.store.MetaFields;
 import wulan.runtime.WulanException;
 import wulan.runtime.memory.TaskMemory;
@@ -33,8 +34,14 @@ final class MetaFieldQueries {
 
   static Query createTermsQuery(QueryCompiler compiler, String path, List<?> values) {
     if (path.equals("_index")) {
-      boolean matches = values.stream().map(Object::toString).anyMatch(compiler::matchesIndex);
-      return matches ? Compilation.MATCH_ALL : Compilation.MATCH_NONE;
+      for (Object value : values) {
+        if (compiler.matchesIndex(value.toString())) {
+          return Compilation.MATCH_ALL;
+        }
+        // The value was compared with every alias of the index.
+        Cancellation.getCurrent().checkNow();
+      }
+      return Compilation.MATCH_NONE;
     } else if (path.equals(MetaFields.SEQ_NO)) {
       return NumericDocValuesField.newSlowSetQuery(
           path,

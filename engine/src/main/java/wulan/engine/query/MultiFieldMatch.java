@@ -2,6 +2,7 @@ package wulan.engine.query;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,9 @@ final class MultiFieldMatch {
   private final Map<String, Float> defaultPatterns;
   private final boolean lenient;
 
+  /** Each clause of a query string without a field resolves the query's own fields. */
+  private final Map<@Nullable String, List<BoostedField>> ownFieldsBySuffix = new HashMap<>();
+
   MultiFieldMatch(Compilation compilation, MultiMatch match) {
     this.compilation = compilation;
     this.match = match;
@@ -39,7 +43,7 @@ final class MultiFieldMatch {
 
   Query compileQuery() {
     MatchOptions options = match.options();
-    List<BoostedField> fields = resolveFields(null, null);
+    List<BoostedField> fields = expandFields(null, null);
     Query query =
         findQuery(fields, match.type(), match.text(), options, options.minimumShouldMatch());
     if (query != null) {
@@ -60,6 +64,12 @@ final class MultiFieldMatch {
    * @param suffix appended to a field's name if the result is mapped too
    */
   List<BoostedField> resolveFields(@Nullable String pattern, @Nullable String suffix) {
+    return pattern == null
+        ? ownFieldsBySuffix.computeIfAbsent(suffix, _ -> expandFields(null, suffix))
+        : expandFields(pattern, suffix);
+  }
+
+  private List<BoostedField> expandFields(@Nullable String pattern, @Nullable String suffix) {
     Set<String> requestedPatterns = pattern == null ? match.fields().keySet() : Set.of(pattern);
     boolean mergesAliases = compilation.schema.getAnalyzers().getSettings().analysisVersion() < 3;
     Map<String, BoostedField> fieldsByName = new LinkedHashMap<>();

@@ -106,7 +106,7 @@ public final class MetadataComponent implements MasterComponent {
       return List.of();
     }
     IndexCreation.checkName(state, request.name());
-    IndexSettings.REGISTRY.validateDurations(request.settings());
+    IndexSettings.REGISTRY.validateNewValues(request.settings());
     StateBuilder trial = new StateBuilder(state);
     CreateIndexRequest merged = IndexTemplates.applyTemplates(state, request);
     // Templates were validated when they were stored, by the limits of that release.

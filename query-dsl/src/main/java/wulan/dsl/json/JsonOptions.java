@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.runtime.Json;
 import wulan.runtime.NumberLiteralNode;
 import wulan.runtime.OptionLimits;
+import wulan.runtime.WildcardLimits;
 import wulan.runtime.WulanException;
 
 /**
@@ -149,6 +150,11 @@ public final class JsonOptions {
     List<String> texts = getTexts(key);
     texts.forEach(text -> OptionLimits.checkLength(key, text.length()));
     return texts;
+  }
+
+  /** As {@link #getStrings}, for names and patterns within {@link WildcardLimits}. */
+  public List<String> getPatterns(String key) {
+    return WildcardLimits.checkList(key, getStrings(key));
   }
 
   public @Nullable Boolean findBoolean(String key) {

@@ -75,7 +75,7 @@ final class MoreLikeThisParser {
     }
     Query query =
         new Query.MoreLikeThis(
-            options.getStrings("fields"),
+            options.getPatterns("fields"),
             texts,
             documents,
             new Query.TermSelection(

@@ -64,7 +64,7 @@ final class TextQueryParser {
           "[cutoff_frequency] not allowed for type [" + typeName + "]");
     }
     return new Query.MultiMatch(
-        parseFields(options.getStrings("fields")),
+        parseFields(options.getPatterns("fields")),
         options.getScalarText("query"),
         type,
         findTieBreaker(options),
@@ -85,7 +85,7 @@ final class TextQueryParser {
     if (fieldArray != null && fieldArray.valueStream().anyMatch(JsonNode::isNull)) {
       throw options.createFailure("field name in [fields] cannot be null");
     }
-    List<String> fields = options.getStrings("fields");
+    List<String> fields = options.getPatterns("fields");
     String defaultField = options.findString("default_field");
     if (defaultField != null && !fields.isEmpty()) {
       throw WulanException.createValidationError(
@@ -119,7 +119,7 @@ final class TextQueryParser {
   static Query parseSimpleQueryString(JsonOptions options) {
     return new Query.SimpleQueryString(
         new Query.MultiMatch(
-            parseFields(options.getStrings("fields")),
+            parseFields(options.getPatterns("fields")),
             options.getText("query"),
             MultiMatchType.MOST_FIELDS,
             null,

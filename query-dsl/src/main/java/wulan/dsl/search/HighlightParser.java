@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import wulan.api.query.Highlight;
 import wulan.dsl.json.JsonOptions;
 import wulan.dsl.query.QueryParser;
+import wulan.runtime.WildcardLimits;
 import wulan.runtime.WulanException;
 
 /** Parses the {@code highlight} section of a search. */
@@ -52,6 +53,7 @@ public final class HighlightParser {
       }
     }
     options.checkFullyRead();
+    WildcardLimits.checkList("fields", fields.stream().map(Highlight.Field::pattern).toList());
     return new Highlight(fields);
   }
 

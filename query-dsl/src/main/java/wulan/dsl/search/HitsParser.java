@@ -8,6 +8,7 @@ import wulan.api.search.HitsRequest;
 import wulan.api.search.SortKey;
 import wulan.dsl.json.JsonOptions;
 import wulan.dsl.script.ScriptParser;
+import wulan.runtime.WildcardLimits;
 import wulan.runtime.WulanException;
 
 /** Parses the options of a page of hits. Malformed input is a 400. */
@@ -46,7 +47,7 @@ public final class HitsParser {
 
   private static FetchOptions parseFetchOptions(JsonOptions options) {
     JsonNode sourceJson = options.findNode("_source");
-    List<String> storedFields = options.getStrings("stored_fields");
+    List<String> storedFields = options.getPatterns("stored_fields");
     boolean includeId = !storedFields.contains("_none_");
     List<FetchOptions.ScriptField> scriptFields =
         options.findNode("script_fields") == null
@@ -103,19 +104,25 @@ public final class HitsParser {
   }
 
   private static List<FetchOptions.FormattedField> parseFieldList(JsonOptions options, String key) {
-    return JsonOptions.toList(
-        options.findNode(key),
-        json -> {
-          if (json.isTextual()) {
-            return new FetchOptions.FormattedField(json.asText(), null);
-          }
-          JsonOptions field = new JsonOptions(key, json);
-          String format = field.findString("format");
-          FetchOptions.FormattedField parsed =
-              new FetchOptions.FormattedField(
-                  field.getString("field"), "use_field_mapping".equals(format) ? null : format);
-          field.checkFullyRead();
-          return parsed;
-        });
+    List<FetchOptions.FormattedField> fields =
+        JsonOptions.toList(
+            options.findNode(key),
+            json -> {
+              if (json.isTextual()) {
+                return new FetchOptions.FormattedField(json.asText(), null);
+              }
+              JsonOptions field = new JsonOptions(key, json);
+              String format = field.findString("format");
+              FetchOptions.FormattedField parsed =
+                  new FetchOptions.FormattedField(
+                      field.getString("field"), "use_field_mapping".equals(format) ? null : format);
+              field.checkFullyRead();
+              return parsed;
+            });
+    if (!fields.isEmpty()) {
+      WildcardLimits.checkList(
+          key, fields.stream().map(FetchOptions.FormattedField::pattern).toList());
+    }
+    return fields;
   }
 }

@@ -15,8 +15,8 @@ public final class SourceParameters {
   /** Returns null if the request has none of the parameters. */
   public static @Nullable SourceFilter parseSourceFilter(RestRequest request) {
     String source = request.getString("_source");
-    List<String> includes = request.getList("_source_includes");
-    List<String> excludes = request.getList("_source_excludes");
+    List<String> includes = request.getValues("_source_includes");
+    List<String> excludes = request.getValues("_source_excludes");
     if (source == null && includes.isEmpty() && excludes.isEmpty()) {
       return null;
     }
@@ -25,7 +25,7 @@ public final class SourceParameters {
     }
     return new SourceFilter(
             true,
-            includes.isEmpty() && !"true".equals(source) ? request.getList("_source") : includes,
+            includes.isEmpty() && !"true".equals(source) ? request.getValues("_source") : includes,
             excludes)
         .checkPatternCount();
   }

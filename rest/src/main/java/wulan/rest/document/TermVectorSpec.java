@@ -82,7 +82,7 @@ record TermVectorSpec(
     GetHandler.checkVersionType(options.getString("version_type", "internal"));
     String version = options.findString("version");
     options.findBoolean("payloads"); // No analyzer emits a payload.
-    List<String> fields = options.getStrings("fields");
+    List<String> fields = options.getPatterns("fields");
     JsonOptions analyzers = options.getObject("per_field_analyzer");
     Map<String, String> analyzerNames = new LinkedHashMap<>();
     analyzers.listKeys().forEach(field -> analyzerNames.put(field, analyzers.getString(field)));

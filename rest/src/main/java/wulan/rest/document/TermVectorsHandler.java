@@ -101,7 +101,7 @@ final class TermVectorsHandler {
     }
     List<JsonNode> elements =
         new ArrayList<>(JsonOptions.toList(body.findNode("docs"), element -> element));
-    Stream.concat(body.getStrings("ids").stream(), request.getList("ids").stream())
+    Stream.concat(body.getStrings("ids").stream(), request.getValues("ids").stream())
         .forEach(id -> elements.add(Json.createObject().put("_id", id)));
     body.checkFullyRead();
     if (elements.isEmpty() || elements.size() > MAX_DOCUMENT_COUNT) {

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.WildcardLimits;
 import wulan.runtime.Wildcards;
 
 /**
@@ -17,14 +18,33 @@ import wulan.runtime.Wildcards;
  * **} matches any depth, and a leading {@code -} excludes.
  */
 public final class FilterPath {
-  private final List<List<String>> includes = new ArrayList<>();
-  private final List<List<String>> excludes = new ArrayList<>();
+  /** The remaining names of a path. It is compared by identity, so a hash takes constant time. */
+  private static final class Segment {
+    /** Follows the last name of every path. */
+    static final Segment END = new Segment();
+
+    final String pattern;
+    final Segment next;
+
+    private Segment() {
+      pattern = "";
+      next = this;
+    }
+
+    Segment(String pattern, Segment next) {
+      this.pattern = pattern;
+      this.next = next;
+    }
+  }
+
+  private final List<Segment> includes = new ArrayList<>();
+  private final List<Segment> excludes = new ArrayList<>();
 
   private FilterPath() {}
 
   public static FilterPath parseFilter(String text) {
     FilterPath filter = new FilterPath();
-    for (String path : text.split(",")) {
+    for (String path : WildcardLimits.checkList("filter_path", List.of(text.split(",")))) {
       String trimmed = path.strip();
       if (!trimmed.isEmpty()) {
         boolean excluded = trimmed.startsWith("-");
@@ -32,21 +52,21 @@ public final class FilterPath {
             Arrays.stream(trimmed.substring(excluded ? 1 : 0).split("(?<!\\\\)\\.", -1))
                 .map(segment -> segment.replace("\\.", "."))
                 .toList();
-        (excluded ? filter.excludes : filter.includes).add(collapseDepthWildcards(segments));
+        (excluded ? filter.excludes : filter.includes).add(linkSegments(segments));
       }
     }
     return filter;
   }
 
-  /** A run of {@code **} matches what one does, but in time that is cubic in its length. */
-  private static List<String> collapseDepthWildcards(List<String> segments) {
-    List<String> collapsed = new ArrayList<>();
-    for (String segment : segments) {
-      if (!segment.equals("**") || collapsed.isEmpty() || !collapsed.getLast().equals("**")) {
-        collapsed.add(segment);
+  /** A run of {@code **} matches what one does, so it becomes one segment. */
+  private static Segment linkSegments(List<String> patterns) {
+    Segment first = Segment.END;
+    for (String pattern : patterns.reversed()) {
+      if (!pattern.equals("**") || !first.pattern.equals("**")) {
+        first = new Segment(pattern, first);
       }
     }
-    return collapsed;
+    return first;
   }
 
   /** Returns whether the value at this path of names would be in the response. */
@@ -60,7 +80,7 @@ public final class FilterPath {
   }
 
   private static JsonGenerator addFilter(
-      JsonGenerator target, List<List<String>> paths, boolean keepMatches) {
+      JsonGenerator target, List<Segment> paths, boolean keepMatches) {
     return paths.isEmpty()
         ? target
         : new FilteringGeneratorDelegate(
@@ -70,11 +90,11 @@ public final class FilterPath {
             true);
   }
 
-  private static boolean matchesPath(Collection<List<String>> paths, String... names) {
-    Collection<List<String>> remainingPaths = paths;
+  private static boolean matchesPath(Collection<Segment> paths, String... names) {
+    Collection<Segment> remainingPaths = paths;
     for (String name : names) {
       remainingPaths = descendPaths(remainingPaths, name);
-      if (remainingPaths.contains(List.<String>of())) {
+      if (remainingPaths.contains(Segment.END)) {
         return true;
       }
     }
@@ -83,18 +103,18 @@ public final class FilterPath {
 
   /** Filters one value, to which {@code paths} are relative. */
   private static final class PathFilter extends TokenFilter {
-    private final Collection<List<String>> paths;
+    private final Collection<Segment> paths;
     private final boolean keepMatches;
 
-    PathFilter(Collection<List<String>> paths, boolean keepMatches) {
+    PathFilter(Collection<Segment> paths, boolean keepMatches) {
       this.paths = paths;
       this.keepMatches = keepMatches;
     }
 
     @Override
     public @Nullable TokenFilter includeProperty(String name) {
-      Set<List<String>> remainingPaths = descendPaths(paths, name);
-      boolean matched = remainingPaths.contains(List.<String>of());
+      Set<Segment> remainingPaths = descendPaths(paths, name);
+      boolean matched = remainingPaths.contains(Segment.END);
       if (matched || remainingPaths.isEmpty()) {
         return matched == keepMatches ? INCLUDE_ALL : null;
       }
@@ -107,16 +127,16 @@ public final class FilterPath {
     }
   }
 
-  private static Set<List<String>> descendPaths(Collection<List<String>> paths, String name) {
-    Set<List<String>> remainingPaths = new HashSet<>();
-    for (List<String> path : paths) {
-      List<String> rest = path;
-      while (rest.size() > 1 && rest.getFirst().equals("**")) {
+  private static Set<Segment> descendPaths(Collection<Segment> paths, String name) {
+    Set<Segment> remainingPaths = new HashSet<>();
+    for (Segment path : paths) {
+      Segment rest = path;
+      if (rest.pattern.equals("**") && !rest.next.equals(Segment.END)) {
         remainingPaths.add(rest);
-        rest = rest.subList(1, rest.size());
+        rest = rest.next;
       }
-      if (Wildcards.matchesPattern(rest.getFirst(), name)) {
-        remainingPaths.add(rest.subList(1, rest.size()));
+      if (Wildcards.matchesPattern(rest.pattern, name)) {
+        remainingPaths.add(rest.next);
       }
     }
     return remainingPaths;

@@ -16,6 +16,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Json;
 import wulan.runtime.Units;
+import wulan.runtime.WildcardLimits;
 import wulan.runtime.WulanException;
 
 /** One HTTP request. Path variables and query parameters share one namespace, percent-decoded. */
@@ -198,8 +199,13 @@ public final class RestRequest {
     return value;
   }
 
-  /** Returns a comma-separated parameter, or an empty list if it is absent or empty. */
+  /** As {@link #getValues}, for names and patterns within {@link WildcardLimits}. */
   public List<String> getList(String name) {
+    return WildcardLimits.checkList(name, getValues(name));
+  }
+
+  /** Returns a comma-separated parameter, or an empty list if it is absent or empty. */
+  public List<String> getValues(String name) {
     String value = getString(name, "");
     return value.isEmpty() ? List.of() : List.of(value.split(","));
   }

@@ -6,11 +6,13 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wulan.api.query.Query;
+import wulan.api.query.QueryFields;
 import wulan.api.script.Script;
 import wulan.dsl.json.JsonFields;
 import wulan.dsl.query.QueryParser;
 import wulan.runtime.Json;
 import wulan.runtime.LosslessUtf8;
+import wulan.runtime.WildcardLimits;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.RecordTrees;
 import wulan.state.admin.AliasAction;
@@ -52,6 +54,7 @@ final class AliasParser {
 
   /** A script or a saved search that fails would fail every search and job of the alias. */
   private static void checkFilter(Query filter) {
+    QueryFields.checkWildcardCount(filter);
     if (RecordTrees.containsRecord(filter, Script.class::isInstance)) {
       throw WulanException.createIllegalArgument("a script is not supported in an alias filter");
     } else if (RecordTrees.containsRecord(filter, Query.Percolate.class::isInstance)) {
@@ -111,7 +114,7 @@ final class AliasParser {
     if (names.isEmpty() || names.contains("")) {
       throw WulanException.createIllegalArgument("[" + key + "] can't be empty");
     }
-    return names;
+    return WildcardLimits.checkList(key, names);
   }
 
   private static @Nullable String findRouting(ObjectNode fields, String key) {

@@ -20,6 +20,7 @@ import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;
 import wulan.runtime.Json;
+import wulan.runtime.WildcardLimits;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
 import wulan.state.index.IndexOptions;
@@ -58,6 +59,7 @@ public record FieldCapabilitiesHandler(AdminContext context) implements RestHand
     JsonOptions body = new JsonOptions("field_caps_request", request.getJsonBody());
     List<String> patterns = new ArrayList<>(request.getList("fields"));
     patterns.addAll(body.getTexts("fields"));
+    WildcardLimits.checkList("fields", patterns);
     // As in OpenSearch, the response can include an index that has no match of this filter.
     JsonNode indexFilter = body.findNode("index_filter");
     if (indexFilter != null) {
@@ -95,10 +97,11 @@ public record FieldCapabilitiesHandler(AdminContext context) implements RestHand
       throws IOException {
     SortedSet<String> indexNames = new TreeSet<>();
     SortedMap<String, SortedMap<String, Capability>> capabilitiesByField = new TreeMap<>();
+    Predicate<String> isSelected = Wildcards.createMatcher(patterns);
     for (IndexState index : indices) {
       String indexName = index.metadata().name();
       indexNames.add(indexName);
-      selectFields(index.metadata().mapping(), patterns)
+      selectFields(index.metadata().mapping(), isSelected)
           .forEach(
               (field, capability) ->
                   capabilitiesByField
@@ -121,12 +124,13 @@ public record FieldCapabilitiesHandler(AdminContext context) implements RestHand
     generator.writeEndObject();
   }
 
-  /** Returns the fields that match {@code patterns}, and the objects that contain them. */
-  private static Map<String, Capability> selectFields(Mapping mapping, List<String> patterns) {
+  /** Returns the fields whose paths are selected, and the objects that contain them. */
+  private static Map<String, Capability> selectFields(
+      Mapping mapping, Predicate<String> isSelected) {
     Map<String, Capability> selected = new TreeMap<>(METADATA_FIELDS);
-    selected.keySet().removeIf(name -> !Wildcards.matchesAny(patterns, name));
+    selected.keySet().removeIf(isSelected.negate());
     for (FieldMapping field : mapping.fields().values()) {
-      if (field.type().isContainer() || !Wildcards.matchesAny(patterns, field.path())) {
+      if (field.type().isContainer() || !isSelected.test(field.path())) {
         continue;
       }
       for (FieldMapping next = field; next != null; next = mapping.getField(next.getParentPath())) {

@@ -29,7 +29,7 @@ public final class TemplateJson {
     JsonOptions options = new JsonOptions("template", body, "x_content_parse_exception");
     boolean isLegacy = kind == Template.Kind.LEGACY;
     boolean isComponent = kind == Template.Kind.COMPONENT;
-    List<String> patterns = isComponent ? List.of() : options.getStrings("index_patterns");
+    List<String> patterns = isComponent ? List.of() : options.getPatterns("index_patterns");
     if (!isComponent && patterns.isEmpty()) {
       throw WulanException.createValidationError("index patterns are missing");
     }

@@ -11,6 +11,7 @@ import wulan.rest.admin.AdminContext;
 import wulan.rest.http.Access;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
+import wulan.runtime.WildcardLimits;
 import wulan.runtime.WulanException;
 import wulan.state.admin.AliasAction;
 import wulan.state.admin.MetadataRequest;
@@ -72,6 +73,14 @@ public record UpdateAliasesHandler(
       var action = JsonFields.requireSingleField(element, "actions");
       actions.addAll(AliasParser.parseAction(action.getKey(), action.getValue()));
     }
+    List<List<String>> patternLists = new ArrayList<>();
+    for (AliasAction action : actions) {
+      patternLists.add(action.indexExpression());
+      if (action instanceof AliasAction.Remove remove) {
+        patternLists.add(remove.aliasPatterns());
+      }
+    }
+    WildcardLimits.checkTotal("actions", patternLists);
     return actions;
   }
 

@@ -21,6 +21,7 @@ import wulan.rest.http.Access;
 import wulan.rest.http.Authorizer;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
+import wulan.runtime.WildcardLimits;
 import wulan.runtime.WulanException;
 
 /** Serves {@code _reindex} within this cluster. */
@@ -96,7 +97,7 @@ record ReindexHandler(JobService jobs) implements RestHandler {
       throw WulanException.createValidationError(
           "use _all if you really want to copy from all existing indexes");
     }
-    return SearchScope.createScope(indices);
+    return SearchScope.createScope(WildcardLimits.checkList("index", indices));
   }
 
   private static SourceFilter parseSourceFilter(JsonOptions source) {

@@ -18,7 +18,7 @@ record WriteByQueryHandler(JobService jobs, boolean deletes) implements RestHand
   @Override
   public Action prepareAction(RestRequest request) {
     request.getAuthorizer().authorizeRequest(Access.READ, request.getRequiredString("index"));
-    if (request.getString("routing") != null && request.getList("routing").isEmpty()) {
+    if (request.getString("routing") != null && request.getValues("routing").isEmpty()) {
       throw WulanException.createValidationError(
           "[routing] is empty; give a value, or omit the parameter to write to all shards");
     }

@@ -58,7 +58,7 @@ final class ContextHandlers {
   }
 
   Action prepareClearScroll(RestRequest request) {
-    List<ContextId> ids = parseIds(request, "scroll_id", request.getList("scroll_id"));
+    List<ContextId> ids = parseIds(request, "scroll_id", request.getValues("scroll_id"));
     return callback ->
         coordinator.selectContexts(
             new SelectContexts(true, ids, true),

@@ -23,6 +23,7 @@ import wulan.runtime.Callback;
 import wulan.runtime.FailureKind;
 import wulan.runtime.Json;
 import wulan.runtime.Nanos;
+import wulan.runtime.WildcardLimits;
 import wulan.runtime.WulanException;
 import wulan.runtime.memory.ResponseBudget;
 
@@ -87,6 +88,8 @@ final class MultiSearchHandler implements RestHandler {
       throw WulanException.createIllegalArgument(
           "the last header line of the msearch request has no body line");
     }
+    WildcardLimits.checkTotal(
+        "_msearch", headers.stream().map(header -> header.getList("index")).toList());
     return lookups.prepareSearches(
         request, searches, () -> prepareSearches(request, headers, searches));
   }

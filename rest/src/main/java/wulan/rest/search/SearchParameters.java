@@ -110,7 +110,7 @@ public final class SearchParameters {
     return new SearchScope(
         request.getList("index"),
         IndexParameters.parseOptions(request, IndexOptions.DEFAULT),
-        request.getList("routing"),
+        request.getValues("routing"),
         Preference.parsePreference(request.getString("preference")));
   }
 

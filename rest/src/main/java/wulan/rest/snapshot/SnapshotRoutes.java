@@ -18,6 +18,7 @@ import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.Json;
 import wulan.runtime.Nanos;
+import wulan.runtime.WildcardLimits;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
 import wulan.snapshot.repository.SnapshotEntry;
@@ -177,11 +178,13 @@ public final class SnapshotRoutes {
 
   /** Parses an array, or text with commas. */
   static List<String> parseList(JsonNode body, String key) {
-    return JsonFields.parseStrings(body.path(key), key).stream()
-        .flatMap(text -> Arrays.stream(text.split(",")))
-        .map(String::strip)
-        .filter(text -> !text.isEmpty())
-        .toList();
+    return WildcardLimits.checkList(
+        key,
+        JsonFields.parseStrings(body.path(key), key).stream()
+            .flatMap(text -> Arrays.stream(text.split(",")))
+            .map(String::strip)
+            .filter(text -> !text.isEmpty())
+            .toList());
   }
 
   static boolean getBoolean(JsonNode body, String key, boolean defaultValue) {

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import wulan.runtime.Json;
 import wulan.runtime.Limit;
+import wulan.runtime.OptionLimits;
 import wulan.runtime.WulanException;
 import wulan.runtime.memory.MemoryBudgets;
 
@@ -33,7 +34,10 @@ class ResponseFormatTest {
   @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void treatsRepeatedDepthWildcardsAsOne() throws IOException {
     ResponseFormat format =
-        new ResponseFormat(false, FilterPath.parseFilter("**.".repeat(5_000) + "price"));
+        new ResponseFormat(
+            false,
+            OptionLimits.parseAccepted(
+                () -> FilterPath.parseFilter("**.".repeat(5_000) + "price")));
     assertThat(
             renderResponse(format, Json.parseJson("{\"a\":{\"b\":{\"price\":1,\"c\":2}},\"d\":3}")))
         .isEqualTo("{\"a\":{\"b\":{\"price\":1}}}");

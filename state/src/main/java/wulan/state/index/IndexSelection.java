@@ -37,6 +37,9 @@ final class IndexSelection {
   /** The aliases that the expression has named without a wildcard. */
   private final Set<String> explicitAliases = new HashSet<>();
 
+  /** The aliases that were named since the last exclusion; naming one again changes nothing. */
+  private final Set<String> appliedAliases = new HashSet<>();
+
   private boolean wildcardSeen;
 
   IndexSelection(
@@ -62,7 +65,7 @@ final class IndexSelection {
 
   /** Returns the names that select {@code index}: its own, and those of its aliases. */
   Set<String> getSelectingNames(IndexState index) {
-    return requireNonNull(namesByIndex.get(index.metadata().name()));
+    return new TreeSet<>(requireNonNull(namesByIndex.get(index.metadata().name())));
   }
 
   private void applyPart(String part) {
@@ -108,7 +111,7 @@ final class IndexSelection {
     IndexState namedIndex = state.getIndex(name);
     if (namedIndex != null) {
       selectIndex(namedIndex, name);
-    } else {
+    } else if (appliedAliases.add(name)) {
       explicitAliases.add(name);
       state.getAliasedIndices(name).forEach(index -> selectIndex(index, name));
     }
@@ -149,6 +152,7 @@ final class IndexSelection {
     if (!isWildcard && !checkExists(pattern)) {
       return;
     }
+    appliedAliases.clear();
     namesByIndex.forEach(
         (indexName, names) -> {
           names.removeIf(name -> Wildcards.matchesPattern(pattern, name));
@@ -195,7 +199,7 @@ final class IndexSelection {
   }
 
   private void selectIndex(IndexState index, String name) {
-    namesByIndex.computeIfAbsent(index.metadata().name(), _ -> new TreeSet<>()).add(name);
+    namesByIndex.computeIfAbsent(index.metadata().name(), _ -> new HashSet<>()).add(name);
   }
 
   private IndexState getIndex(String name) {

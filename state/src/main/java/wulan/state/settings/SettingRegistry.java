@@ -13,6 +13,7 @@ import wulan.runtime.Invariants;
 import wulan.runtime.Json;
 import wulan.runtime.Problems;
 import wulan.runtime.Units;
+import wulan.runtime.WildcardLimits;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
 
@@ -46,11 +47,14 @@ public final class SettingRegistry {
   /** Throws a 400 that names each unknown key and invalid value. A null value is a removal. */
   public void validateSettings(Settings settings) {
     validateStoredSettings(settings);
-    validateDurations(settings);
+    validateNewValues(settings);
   }
 
-  /** Throws a 400 for the first time value that is valid only as a stored one. */
-  public void validateDurations(Settings settings) {
+  /**
+   * Throws a 400 for the first time value or list of patterns that is valid only as a stored one.
+   */
+  public void validateNewValues(Settings settings) {
+    WildcardLimits.checkList("settings", settings.values().keySet());
     settings
         .values()
         .forEach(
@@ -58,6 +62,8 @@ public final class SettingRegistry {
               Setting<?> setting = settingsByKey.get(key);
               if (value.isTextual() && setting != null && setting.duration()) {
                 Units.parseNanos(key, value.asText());
+              } else if (setting != null && setting.getValue(Settings.EMPTY) instanceof List<?>) {
+                WildcardLimits.checkList(key, settings.getCommaSeparatedList(key));
               }
             });
   }
