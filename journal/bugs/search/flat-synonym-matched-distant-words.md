@@ -15,3 +15,5 @@ Verifying each hit on its source was rejected on paper: a query has no access to
 **Cost.** In a new index with such a filter, the added positions count for the field's length and for a `slop`, so scores differ from OpenSearch's. Times were not measured.
 
 **Tests.** In `OwnTextTest`: `requiresAdjacentWordsOfAPhraseWithAFlatIndexSynonym`, `findsNoPhraseAcrossAWordBesideAFlatIndexSynonym` and `keepsTheWordsOfASloppyPhraseCloseIfItsPathsExceedTheClauseLimit`. `-Dwulan.analysisVersion=4` runs them on the earlier rules, where the second fails; `findsNoPhraseAcrossAWordInAnIndexOfAnalysisVersion4` is expected to fail.
+
+`DifferentialTest` then failed on the scores of such a field. It now gives OpenSearch the flattened graph as that field's index analyzer, and still compares every hit and score.

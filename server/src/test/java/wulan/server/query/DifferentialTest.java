@@ -59,7 +59,7 @@ class DifferentialTest {
       server.loadIndex(SHARDED_INDEX, RandomRequests.createIndexDefinition(4), documents);
       server.loadIndex(
           ANALYSIS_INDEX,
-          RandomAnalysisRequests.createIndexDefinition(),
+          RandomAnalysisRequests.createIndexDefinition(server.equals(peer)),
           new RandomAnalysisRequests(SEED).createDocuments());
       server.loadIndex(
           NUMBER_INDEX,

@@ -33,7 +33,11 @@ final class RandomAnalysisRequests extends RandomJson {
     super(seed);
   }
 
-  static String createIndexDefinition() {
+  /**
+   * Wulan Search indexes a {@code synonym} filter with several words as a flattened graph, so the
+   * definition {@code forPeer} says that explicitly.
+   */
+  static String createIndexDefinition(boolean forPeer) {
     ObjectNode analysis = Json.createObject();
     ObjectNode properties = createObject("id", createObject("type", "keyword"));
     ANALYZERS.forEachEntry(
@@ -56,6 +60,11 @@ final class RandomAnalysisRequests extends RandomJson {
             properties
                 .withObjectProperty(name)
                 .put("analyzer", "whitespace")
+                .put("search_analyzer", name);
+          } else if (forPeer && name.equals("synonym_filter")) {
+            properties
+                .withObjectProperty(name)
+                .put("analyzer", "flatten_graph_filter")
                 .put("search_analyzer", name);
           }
         });
