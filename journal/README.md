@@ -13,11 +13,13 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [The baseline, and how to compare with it](decisions/baseline.md)
 - [Checking every answer of the load generator](decisions/benchmark-model.md)
 - [The block cache frees memory by references](decisions/block-cache-references.md)
+- [A task releases evicted blocks while it runs](decisions/block-cache-release.md)
 - [Block checksums in private memory](decisions/block-checksums.md)
 - [Options and token filters are bounded by default](decisions/bounded-by-default.md)
 - [Why a bulk load is not twice as fast as in 0.3.0](decisions/bulk-load.md)
 - [Merging postings and columns in bulk](decisions/bulk-merges.md)
 - [Catching a copy up from the store](decisions/catch-up.md)
+- [Closed lease witnesses](decisions/closed-witnesses.md)
 - [Code reviews against Lucene, Netty and the JDK](decisions/code-review.md)
 - [Cold processes and the collector](decisions/cold-processes.md)
 - [Indexing a listing again, instead of an overlay on its columns](decisions/column-overlay.md)
@@ -39,6 +41,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [External versions and the age of tombstones](decisions/external-versions.md)
 - [Facet execution without global ordinals](decisions/facet-execution.md)
 - [A `field_value_factor` skips the documents that cannot compete](decisions/factor-windows.md)
+- [One oversized allocation fails only its task](decisions/failed-allocations.md)
 - [Failure detection: 1.5 s without false evictions](decisions/failure-detection.md)
 - [Timing every feature](decisions/feature-breadth.md)
 - [One handler for each family of field types](decisions/field-handlers.md)
@@ -115,6 +118,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A search kernel that ranks best first](decisions/search-kernel.md)
 - [Explicit search phases, and one retry policy](decisions/search-phases.md)
 - [A search sees every acknowledged write](decisions/search-visibility.md)
+- [A second reading of the changed tests](decisions/second-reading-of-changed-tests.md)
 - [A shared index that survives a restart](decisions/shared-index-restarts.md)
 - [One derived index for a node's shards of an index](decisions/shared-index.md)
 - [A state lease of 150 ms from a quorum](decisions/short-state-lease.md)
@@ -178,6 +182,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [Colliding member names blocked a shard's writes](bugs/api/colliding-names-blocked-writes.md)
 - [Comma-separated analysis lists were misread](bugs/api/comma-separated-analysis-lists.md)
 - [An upgrade turned an alias filter into a range](bugs/api/comparison-changed-an-alias-filter.md)
+- [The migration's comparison missed unrefreshed documents](bugs/api/comparison-missed-unrefreshed-documents.md)
 - [`+=` replaced a list with a string (S7)](bugs/api/compound-assignment-replaced-a-list.md)
 - [`exists` of the JavaScript client threw for a large document](bugs/api/compressed-response-to-head.md)
 - [Three decoders dropped a part of a request (V109)](bugs/api/decoders-dropped-input.md)
@@ -224,6 +229,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A scripted delete returned the source of a later write (H6)](bugs/api/scripted-delete-returned-a-later-document.md)
 - [Scripts and reindexes revealed what `_source` excludes](bugs/api/scripts-revealed-excluded-values.md)
 - [Small requests exhausted the heap](bugs/api/small-requests-exhausted-the-heap.md)
+- [A source filter blocked the HTTP loop, or a pool](bugs/api/source-filter-blocked-a-node.md)
 - [Spring Data could not open a point in time](bugs/api/spring-data-point-in-time.md)
 - [A reverted mapping change lifted the step limit](bugs/api/step-limit-after-a-reverted-mapping-change.md)
 - [The step limit left a text of 0.2.0 unindexed](bugs/api/step-limit-applied-to-earlier-texts.md)
@@ -247,6 +253,8 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 
 - [The admission pool's minimum was 0 above 192 nodes](bugs/control-plane/admission-pool-had-no-minimum-on-large-clusters.md)
 - [A blocked log stopped all failovers (R74, V102)](bugs/control-plane/blocked-log-stopped-failovers.md)
+- [Blocked store reads caused no failover (R103)](bugs/control-plane/blocked-store-reads-caused-no-failover.md)
+- [A broken link to the elected master evicted a node (H8, C16)](bugs/control-plane/broken-link-to-the-master-evicted-a-node.md)
 - [A clean stop of the data nodes left one witness](bugs/control-plane/clean-stop-leaves-one-witness.md)
 - [Accepted requests committed a state that exhausted the heap](bugs/control-plane/cluster-state-exhausts-heap.md)
 - [A connection to the wrong node was never closed (C1)](bugs/control-plane/connection-to-the-wrong-node-stayed-open.md)
@@ -271,6 +279,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [`auto_expand_replicas` counted a node twice, and grew past the copy limit (C10, C7)](bugs/control-plane/expansion-counted-a-node-twice.md)
 - [After one failed fsync, a replica never returned to the node that had its files](bugs/control-plane/failed-replica-never-returned-to-its-files.md)
 - [A failed slow node kept its primaries for 6 to 10 s (M3)](bugs/control-plane/failed-slow-node-kept-its-primaries.md)
+- [A witness on a full disk stopped the sole master](bugs/control-plane/failing-witness-stopped-the-sole-master.md)
 - [A node that returned from a partition failed a transfer](bugs/control-plane/failures-of-isolated-nodes.md)
 - [A shard reused its first term after `force-master`](bugs/control-plane/first-term-reused-after-force-master.md)
 - [`force-master` accepted a master that had stopped before another (UC3)](bugs/control-plane/force-master-accepted-earlier-stop.md)
@@ -286,21 +295,29 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [The reduction to one master left its own shards red (UC4)](bugs/control-plane/last-master-had-no-clean-shutdown.md)
 - [Late hosts delayed the failover of a zone](bugs/control-plane/late-hosts-delayed-the-failover-of-a-zone.md)
 - [A paused coordinator answered 503 although the masters ran](bugs/control-plane/lease-timeout-expired-in-a-pause.md)
+- [A lossy link was marked late, or never (R32)](bugs/control-plane/lossy-link-was-marked-late.md)
 - [`force-master` of 0.2.0 chooses a lower term after one of this release](bugs/control-plane/lower-term-after-a-release-rollback.md)
 - [A mapping change of many indices ended the master](bugs/control-plane/mapping-change-of-many-indices.md)
 - [A shard served nothing after `force-master` lost a mapping change](bugs/control-plane/mapping-version-lost-by-force-master.md)
 - [A returning master sent its mark to the previous address of a voter](bugs/control-plane/marks-for-a-moved-voter.md)
 - [The mastership moved while nodes started](bugs/control-plane/mastership-moved-while-nodes-started.md)
 - [A metadata request ran again after its answer](bugs/control-plane/metadata-request-runs-again.md)
+- [Metadata requests ended every master on full disks](bugs/control-plane/metadata-requests-ended-masters-on-full-disks.md)
 - [Data nodes missed the stop of a follower that ended the quorum](bugs/control-plane/missed-stop-of-a-follower.md)
 - [Data nodes missed the stop of their master](bugs/control-plane/missed-stop-of-the-master.md)
 - [Writes waited for a second slow node, and for a lossy link](bugs/control-plane/more-slow-nodes.md)
+- [The failure of two of three data nodes stalled the third's writes (R22, R66)](bugs/control-plane/most-lease-witnesses-stalled-writes.md)
 - [A moved master reported green without a vote](bugs/control-plane/moved-master-green-without-vote.md)
+- [The loss of a much larger zone stalled all writes (TC2, UC1)](bugs/control-plane/much-larger-zone-stalled-writes.md)
 - [The next master of a copied cluster committed the original's snapshot](bugs/control-plane/next-master-of-a-copied-cluster.md)
 - [Existing sole copies got no witnesses at finalization](bugs/control-plane/no-witnesses-after-finalization.md)
 - [A cluster's only data node skipped its witnesses (R5, R109)](bugs/control-plane/only-data-node-skipped-its-witnesses.md)
+- [The loss of the larger zone stalled writes if another master paused](bugs/control-plane/open-minority-stalled-writes.md)
+- [One broken link and a master outage stopped two of three data nodes](bugs/control-plane/open-witness-behind-a-broken-link.md)
 - [A partial publication stopped healthy shards (H1, R101)](bugs/control-plane/partial-publication-stopped-healthy-shards.md)
 - [A pause of a host evicted its running nodes](bugs/control-plane/pause-of-a-host-evicted-its-nodes.md)
+- [A paused witness got a message for each commit](bugs/control-plane/paused-witness-got-every-mark.md)
+- [A power loss hid the reserve of the Raft log](bugs/control-plane/power-loss-hid-the-reserve-of-a-file.md)
 - [A connection reset logged a stack trace](bugs/control-plane/preamble-reset-logged.md)
 - [A master's disk looked old after a failed fsync and a later power loss](bugs/control-plane/raft-record-lost-after-a-failed-fsync.md)
 - [Without a master, a recovery target became a required copy (H3)](bugs/control-plane/recovery-target-was-required-without-a-master.md)
@@ -329,11 +346,14 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A slow network multiplied the lease requests](bugs/control-plane/slow-network-multiplied-the-lease-requests.md)
 - [A sole master missed that its disk was old](bugs/control-plane/sole-master-on-an-old-disk.md)
 - [A sole master waited for a witness whose disk had been replaced](bugs/control-plane/sole-master-waited-for-a-wiped-witness.md)
+- [A red index blocked all splits, and an election left one unfinished](bugs/control-plane/splits-waited-or-stayed-unfinished.md)
 - [Stale copies stayed on a full node forever (C5)](bugs/control-plane/stale-copies-stayed-on-a-full-node.md)
 - [A stalled master disk was invisible (C13)](bugs/control-plane/stalled-master-disk-was-invisible.md)
 - [A stalled witness stopped a sole master (C14)](bugs/control-plane/stalled-witness-stopped-a-sole-master.md)
+- [A node could not start during a DNS outage](bugs/control-plane/start-during-a-dns-outage.md)
 - [One start of a restored master defeated the stamp of `force-master`](bugs/control-plane/start-renewed-the-stamp-of-a-backup.md)
 - [`check-stop` ignored the witnesses of the masters (C3)](bugs/control-plane/stop-check-ignored-the-witnesses.md)
+- [Suspended lease fallbacks ignored masters that became late](bugs/control-plane/suspended-fallbacks-ignored-late-masters.md)
 - [A suspended machine kept its lease (R14)](bugs/control-plane/suspended-machine-kept-its-lease.md)
 - [The term caches were outside the memory budget](bugs/control-plane/term-caches-outside-the-budget.md)
 - [Restores, swaps and `force-master` raised terms by unrelated rules](bugs/control-plane/terms-jumped-by-unrelated-rules.md)
@@ -365,6 +385,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A reindex with external versions overwrote newer edits](bugs/jobs/external-reindex-over-unversioned-edits.md)
 - [A failed replacement undid an acknowledged alias change (UJ1)](bugs/jobs/failed-replacement-undid-an-alias-change.md)
 - [After a live reindex, `deletes: apply` had a false conflict (R108)](bugs/jobs/false-conflict-after-a-swap.md)
+- [A live reindex moved a filter that reads a field which it had dropped](bugs/jobs/filter-added-during-a-live-reindex.md)
 - [A filtered reindex let a sold listing return](bugs/jobs/filtered-reindex.md)
 - [A reindex loses the version of an ID that is created again](bugs/jobs/id-created-again-during-a-reindex.md)
 - [The default reindex of the high-level client brought a sold listing back](bugs/jobs/internal-version-type-overwrote-newer-records.md)
@@ -381,13 +402,14 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A live reindex swapped in outdated documents after a stale copy was promoted](bugs/jobs/jobs-after-data-loss.md)
 - [A `knn` job through a filtered alias skipped most matches (O1)](bugs/jobs/knn-job-filtered-after-k.md)
 - [A live reindex failed on routed edits, and misled other jobs](bugs/jobs/live-reindex-edits.md)
+- [A live reindex inferred another type for a dynamic field](bugs/jobs/live-reindex-inferred-another-type.md)
 - [A version marker ignored edits, and replaced a delete's version](bugs/jobs/markers-of-edited-documents.md)
 - [Parallel slices with `version_type` omitted edited documents](bugs/jobs/markers-of-parallel-slices.md)
 - [A job's matches had the limit of coordinated writes (UJ5)](bugs/jobs/matches-had-the-limit-of-writes.md)
 - [A fuzzy reindex omitted a document that moved within its shard (O5)](bugs/jobs/move-within-a-shard-was-not-reported.md)
 - [A reindex kept two copies of a document that was moved and then deleted](bugs/jobs/moved-and-deleted-document.md)
 - [A job followed the wall clock of its new owner](bugs/jobs/new-owner-followed-its-wall-clock.md)
-- [The result of filtered reindexes depends on their order (UJ4, open)](bugs/jobs/order-of-filtered-reindexes.md)
+- [The result of filtered reindexes silently depended on their order (UJ4)](bugs/jobs/order-of-filtered-reindexes.md)
 - [A reindex from an outdated index restored an excluded document (R18)](bugs/jobs/outdated-copy-replaced-a-marker.md)
 - [A job got a 404 if its index was replaced during its plan](bugs/jobs/plan-across-a-deleted-index.md)
 - [A job ran with a plan for an alias that had moved (TO5, TO7)](bugs/jobs/plan-outlived-its-alias.md)
@@ -397,6 +419,8 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A reindex kept writing to a former write index](bugs/jobs/reindex-into-a-rolled-alias.md)
 - [A reindex missed the documents that changed between its passes](bugs/jobs/reindex-missed-moved-documents.md)
 - [A reindex depended on the order of a rerouted document's records](bugs/jobs/reindex-of-a-rerouted-document.md)
+- [A reindex kept reading through an alias that had been filtered or removed](bugs/jobs/reindex-outlived-its-read-access.md)
+- [A replaced owner made a job exceed `max_docs`](bugs/jobs/replaced-owner-exceeded-max-docs.md)
 - [`force-master` ran an ended job again (TO13)](bugs/jobs/rollback-ran-an-ended-job-again.md)
 - [A reindex did not count its script's deletes (S12)](bugs/jobs/script-delete-was-not-counted.md)
 - [A script that wrote no document dropped the external version](bugs/jobs/script-drops-the-external-version.md)
@@ -411,6 +435,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A swap to a yellow destination made every write of the alias a 503](bugs/jobs/swap-to-a-yellow-destination-refused-writes.md)
 - [A swap undid an acknowledged mapping change](bugs/jobs/swap-undid-a-mapping-change.md)
 - [Writes wait if all masters fail during a swap (open)](bugs/jobs/swap-without-a-master.md)
+- [Unrelated synonyms refused a live reindex after the upgrade](bugs/jobs/unrelated-synonyms-refused-a-swap.md)
 - [A repeated reindex missed a delete or an edit without a version](bugs/jobs/unversioned-write-after-a-copied-event.md)
 - [A write by query kept the former filter of its alias](bugs/jobs/write-by-query-after-a-filter-change.md)
 - [A write by query continued after its alias had moved](bugs/jobs/write-by-query-after-an-alias-move.md)
@@ -421,6 +446,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [Coalesced polling delayed timers and tasks](bugs/operations/coalesced-polling-delayed-tasks.md)
 - [A cold node ran out of heap](bugs/operations/cold-node-out-of-heap.md)
 - [A connection without a socket was closed off its event loop](bugs/operations/connection-closed-off-its-loop.md)
+- [Before finalization, a delayed request of a deleted credential took effect](bugs/operations/delayed-request-of-a-deleted-credential.md)
 - [A deleted credential still changed the cluster state (TO1)](bugs/operations/deleted-credential-changed-the-state.md)
 - [Waiting steps of a deleted credential still took effect](bugs/operations/deleted-credential-created-an-index.md)
 - [A waiting write of a deleted credential got a 503 instead of a 401](bugs/operations/deleted-credential-during-a-lease-gap.md)
@@ -429,17 +455,22 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [`drain` returned before the files were deleted](bugs/operations/drain-returns-before-files-are-deleted.md)
 - [An empty variable discarded the zone of the file](bugs/operations/empty-zone-variable.md)
 - [A malformed duration or size had the exit status of a crash](bugs/operations/exit-status-of-a-malformed-unit.md)
+- [A failed reload of the certificates was never retried](bugs/operations/failed-certificate-reload-was-not-retried.md)
 - [Three files in ordinary forms were misread (B111 to B113)](bugs/operations/files-in-ordinary-forms.md)
 - [`force-master` as root stopped the master from starting](bugs/operations/force-master-as-root.md)
 - [A stop of the whole cluster recorded no clean shutdown behind a load balancer](bugs/operations/full-stop-behind-a-load-balancer.md)
 - [An exclusion in a grant was ignored](bugs/operations/grant-exclusions.md)
+- [Commands of the guides failed as they were written](bugs/operations/guides-failed-with-their-certificate.md)
+- [Health did not name stalled writes](bugs/operations/health-did-not-name-stalled-writes.md)
 - [Health and the status page were green during outages](bugs/operations/health-was-green-during-outages.md)
 - [`_cat/indices` listed hidden indices](bugs/operations/hidden-indices-in-cat.md)
 - [The documented installation and renewal did not work](bugs/operations/installation-commands.md)
 - [An upgrade in place mixed the jars of two releases](bugs/operations/jars-of-two-releases.md)
 - [Only the first line of the JVM options took effect](bugs/operations/java-options-on-several-lines.md)
 - [`timeout` ended a job on a healthy shard](bugs/operations/job-timeout-on-a-healthy-shard.md)
-- [Served requests wait for many seconds under a lasting shortage of CPU time (open)](bugs/operations/long-waits-under-lasting-starvation.md)
+- [`cluster start` waited 10 minutes without naming the cause](bugs/operations/launcher-hid-the-cause-of-its-wait.md)
+- [`cluster start` refuses the real address after an abandoned start (open)](bugs/operations/launcher-refuses-the-real-address.md)
+- [Served requests wait for many seconds under a lasting shortage of CPU time](bugs/operations/long-waits-under-lasting-starvation.md)
 - [No alert reported a copy that stayed initializing](bugs/operations/no-alert-for-an-unfinished-recovery.md)
 - [A deleted credential still acted](bugs/operations/outdated-authorization.md)
 - [Creating a credential revoked another](bugs/operations/replaced-credentials.md)
@@ -447,9 +478,13 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A script's `randomScore` revealed sequence numbers to a confined credential](bugs/operations/script-hashed-the-sequence-number.md)
 - [Sequence numbers counted the documents that a filtered alias excludes (S15)](bugs/operations/sequence-numbers-counted-excluded-documents.md)
 - [Small nodes ran the serial collector](bugs/operations/serial-collector.md)
+- [SIGTERM ignored the witnesses of the masters (C3)](bugs/operations/sigterm-ignored-the-witnesses-of-the-masters.md)
 - [The slow-query log printed values](bugs/operations/slow-log-masking.md)
+- [A slow request outlived the admin secret](bugs/operations/slow-request-outlived-the-admin-secret.md)
 - [The status page stayed green for 10 s if its node froze between two requests](bugs/operations/status-page-frozen-between-requests.md)
+- [The status page was green too early, and hid or mislabelled conditions](bugs/operations/status-page-omissions.md)
 - [The status page showed false information](bugs/operations/status-page-truth.md)
+- [SIGTERM under overload closed accepted bulk requests without a response](bugs/operations/stop-dropped-accepted-writes.md)
 - [The systemd unit allowed less time than a master's stop](bugs/operations/stop-timeout-of-the-systemd-unit.md)
 - [Each foreign connection to the transport port logged a warning](bugs/operations/transport-warnings-without-a-limit.md)
 - [The documented upgrade from 0.1.0 was never finalized](bugs/operations/unfinalized-first-upgrade.md)
@@ -473,11 +508,13 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [One start with a damaged WAL discarded intact operations for good](bugs/replication/damaged-log-was-repaired-without-evidence.md)
 - [Dependent items of a bulk request ran concurrently](bugs/replication/dependent-bulk-items-ran-concurrently.md)
 - [An acknowledged WAL group was unrecoverable after one checksum error](bugs/replication/discarded-wal-group-was-unrecoverable.md)
+- [After 8 promotions without proof, an unacknowledged tail needed an operator (R76)](bugs/replication/eight-histories-retained-files.md)
 - [An empty shard of a restore replaced the intact closed index](bugs/replication/empty-shard-replaced-a-closed-index.md)
 - [A second live reindex failed after routed edits](bugs/replication/eviction-tombstones.md)
 - [File copies never finished under a low throttle](bugs/replication/file-copies-under-a-low-throttle.md)
 - [A file copy deleted the last intact version of a lost document](bugs/replication/file-copy-deleted-an-intact-document.md)
 - [A replica deleted the last intact version of a document to make room](bugs/replication/file-copy-deleted-the-last-intact-version.md)
+- [With one bad disk, the first of two intact copies was promoted without proof](bugs/replication/first-report-was-promoted-without-proof.md)
 - [A full WAL mount stalled reads after a restart](bugs/replication/full-wal-mount-stalled-reads.md)
 - [An idle term blocked the replacement of corrupt files](bugs/replication/idle-term-blocked-a-corrupt-copy.md)
 - [The last replica was dropped without evidence of the primary's log](bugs/replication/last-replica-dropped-without-evidence.md)
@@ -490,10 +527,13 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [Without a master, a new field blocked other writes (H4, H9)](bugs/replication/new-field-without-a-master-blocked-other-writes.md)
 - [The promotion of retained files without their store emptied the shard](bugs/replication/promotion-of-a-missing-retained-store.md)
 - [The JavaScript client's bulk helper aborted on an idle node](bugs/replication/queued-imports.md)
+- [A rebuild over a broken link never ended (C6, H11)](bugs/replication/rebuild-over-a-broken-link-never-ended.md)
+- [Rebuilt copies were searched before their import (R51)](bugs/replication/rebuilt-copies-were-searched-before-their-import.md)
 - [A recovery left no record in the WAL](bugs/replication/recovery-left-no-wal-record.md)
 - [The recovery throttle yielded too late](bugs/replication/recovery-slow-start.md)
 - [The recovery throttle did not yield below 48 MiB/s](bugs/replication/recovery-throttle-floor.md)
 - [Relayed responses exhausted their sender's heap (H10)](bugs/replication/relayed-responses-exhausted-the-heap.md)
+- [Large messages through a relay delayed small writes (H7)](bugs/replication/relayed-transfers-delayed-small-writes.md)
 - [A repeated event undid a later write](bugs/replication/repeated-events.md)
 - [A slow replica accumulated costly documents](bugs/replication/replica-backlog-of-costly-documents.md)
 - [A request through an alias got a 404 when its former index was deleted](bugs/replication/request-outlived-its-index.md)
@@ -526,7 +566,9 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 
 ## bugs/search
 
+- [A saved search or alias filter of release 0.4.0 failed after the upgrade](bugs/search/accepted-query-string-was-too-deep.md)
 - [Empty buckets and sums depended on the layout of segments](bugs/search/aggregations-depended-on-segments.md)
+- [`_analyze` and `_mget` requests blocked a thread pool for minutes](bugs/search/analyze-and-mget-blocked-a-pool.md)
 - [Analyzers kept the buffers of their longest text (L14)](bugs/search/analyzers-retained-buffers.md)
 - [A fuzzy clause lowered the score of an exact one under `dfs_query_then_fetch`](bugs/search/blended-global-statistics.md)
 - [Fuzzy scores under `dfs_query_then_fetch` changed during a rolling upgrade](bugs/search/blended-statistics-in-a-mixed-cluster.md)
@@ -566,6 +608,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A field named `wrapper` was decoded as a query](bugs/search/field-named-wrapper.md)
 - [A credential on a filtered alias learned excluded values](bugs/search/filtered-alias-disclosure.md)
 - [A `terms` query on a long `flat_object` path exhausted the heap (L2, L9, L17)](bugs/search/flat-object-terms-exhausted-the-heap.md)
+- [With the filter type `synonym`, a phrase matched words that were not adjacent](bugs/search/flat-synonym-matched-distant-words.md)
 - [One word of a synonym satisfied `operator: and`](bugs/search/flat-synonym-shared-positions-with-the-text.md)
 - [`format` was ignored on an unmapped field](bugs/search/format-of-an-unmapped-field.md)
 - [A hedge discarded a timely answer](bugs/search/hedge-discarded-a-timely-answer.md)
@@ -584,10 +627,12 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [An isolated node answered 400 to a sort on a new field](bugs/search/isolated-node-refused-a-new-sort-field.md)
 - [A `knn` search applied an alias filter at the time of its cursor (US4)](bugs/search/knn-applied-an-alias-filter-at-the-time-of-a-cursor.md)
 - [Large searches rejected each other](bugs/search/large-searches-rejected-each-other.md)
+- [The largest accepted requests ended or blocked a node of 256 MB](bugs/search/largest-requests-ended-a-small-node.md)
 - [The wait for the state lease extended a write's timeout](bugs/search/lease-wait-extended-a-write-timeout.md)
 - [`lenient` turned a refusal into no hits (F13)](bugs/search/lenient-hid-refusals.md)
 - [`more_like_this` by ID failed on several indices](bugs/search/liked-document-in-several-indices.md)
 - [The listings of one percolation shared their dynamic types](bugs/search/listings-shared-their-dynamic-types.md)
+- [Lists of wildcard patterns blocked the HTTP loop, the master or a pool](bugs/search/lists-of-patterns-blocked-a-node.md)
 - [Scores changed without a write](bugs/search/live-statistics.md)
 - [A long locale tag or date format ended nodes (V103, V104)](bugs/search/long-locale-and-date-format.md)
 - [One failed lookup failed a whole multi-search](bugs/search/lookup-failed-a-whole-multi-search.md)
@@ -613,15 +658,18 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A percolation rewrote the numbers of its listing (F6)](bugs/search/percolation-rewrote-numbers.md)
 - [A phrase lost hits beside a clause that Lucene evaluates](bugs/search/phrase-beside-a-lucene-clause.md)
 - [A phrase that started inside an indexed synonym missed its document (the rest of B103)](bugs/search/phrase-inside-indexed-synonym.md)
+- [A phrase was a 400 if many indexed synonyms had its first word](bugs/search/phrase-inside-many-indexed-synonyms.md)
 - [With `synonym` in the index analyzer, a phrase matched documents that lack one of its words](bugs/search/phrase-with-a-flat-index-synonym-lacked-a-word.md)
 - [A phrase lost its best hits if a term was indexed twice at one position (X2)](bugs/search/phrase-with-a-repeated-term.md)
 - [A phrase with many synonyms missed its own text](bugs/search/phrase-with-many-synonyms.md)
+- [A phrase of five words with synonyms exceeded the clause limit](bugs/search/phrase-with-synonyms-exceeded-the-clause-limit.md)
 - [A `prefix` of several words missed in a `search_as_you_type` field (F14)](bugs/search/prefix-of-several-words.md)
 - [A promoted hit returned after its promotion had ended (US7)](bugs/search/promoted-hit-returned-after-its-promotion.md)
 - [A promoted hit was missing from its own group (TA9)](bugs/search/promoted-hit-with-an-empty-group.md)
 - [A queued commit delayed the writes of a new term](bugs/search/queued-commit-delayed-a-new-term.md)
 - [A radius search missed vectors (F5)](bugs/search/radius-search-missed-vectors.md)
 - [The plain highlighter failed beside a `rank_feature` query](bugs/search/rank-feature-and-plain-highlighter.md)
+- [The readers of one search counted as a point in time](bugs/search/readers-of-a-search-counted-as-contexts.md)
 - [A refined facet counted other documents than the hits](bugs/search/refinement-counted-other-documents.md)
 - [Some bucket paths and options were a 400, and a rescored top hit had the wrong explanation](bugs/search/refused-bucket-paths-and-options.md)
 - [A repeated first scroll ID can skip a page](bugs/search/repeated-first-scroll-id.md)
@@ -643,6 +691,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A search waited for a frozen copy although the other could answer (M2)](bugs/search/search-waited-for-a-frozen-copy.md)
 - [A search missed an acknowledged write that added a field](bugs/search/search-with-outdated-mapping.md)
 - [Searches outlasted their timeout](bugs/search/searches-outlasted-their-timeout.md)
+- [A search of a shard beyond the block cache was a 400, and a merge kept all its blocks](bugs/search/shard-beyond-the-block-cache-was-refused.md)
 - [`_shard_doc` exceeded the precision of JavaScript](bugs/search/shard-doc-above-double-precision.md)
 - [A short `simple_pattern` ended nodes (F9)](bugs/search/simple-pattern-without-a-bound.md)
 - [The slow-query log printed the client's names (S17)](bugs/search/slow-query-log-printed-client-names.md)
@@ -650,6 +699,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [Small wrong answers of queries, aggregations, mappings and templates](bugs/search/small-wrong-answers.md)
 - [A sort on a new field lost shards (TC5)](bugs/search/sort-on-a-new-field-lost-shards.md)
 - [A source filter dropped the empty elements of an unrelated array (TA4)](bugs/search/source-filter-dropped-empty-elements.md)
+- [A stack overflow ended a node, or kept a shard from opening](bugs/search/stack-overflow-ended-a-node.md)
 - [A get omitted a stored field that its document had added](bugs/search/stored-field-of-a-new-mapping.md)
 - [`stored_fields` returned other values than the mapping indexes](bugs/search/stored-fields-differed-from-the-index.md)
 - [New limits applied to the templates of 0.4.0, and failed ordinary writes (UA5)](bugs/search/stored-templates-failed-writes.md)
@@ -668,6 +718,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [An element of a typed array was a `def` (the rest of S10)](bugs/search/typed-array-element-was-def.md)
 - [The history checker ignored hit order and points in time](bugs/search/unchecked-order-and-points-in-time.md)
 - [Five kinds of search state were in no budget (L4, L5, L7, L8, L12)](bugs/search/uncounted-memory-of-searches.md)
+- [The unmapped fields of a listing made a valid saved search fail the percolation](bugs/search/unmapped-fields-exceeded-the-clause-limit.md)
 - [Readers that a scroll never used stayed open for four minutes](bugs/search/unused-readers-of-a-scroll.md)
 - [The sort value of a missing integer changed between pages (US2, US3, US6)](bugs/search/widened-sort-changed-between-pages.md)
 - [Word lists kept byte order marks, line ends and comments](bugs/search/word-lists-as-lines.md)
@@ -686,6 +737,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [One corrupt bit of a repository's root lost every snapshot](bugs/snapshots/corrupt-root-lost-every-snapshot.md)
 - [The cron range `SUN-SAT` was refused](bugs/snapshots/cron-range-from-sunday.md)
 - [One damaged manifest stopped every deletion from freeing space](bugs/snapshots/damaged-manifest-stopped-deletions.md)
+- [The destination of a cancelled live reindex restored as a complete index](bugs/snapshots/destination-of-a-cancelled-job.md)
 - [A drain waited for a failed restore](bugs/snapshots/drain-waited-for-a-failed-restore.md)
 - [An empty repository path allowed the working directory](bugs/snapshots/empty-repository-path.md)
 - [One failed replacement left an alias on two indices, or on the wrong one (TO4)](bugs/snapshots/failed-replacement-split-an-alias.md)
@@ -712,8 +764,11 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A snapshot in format version 3 made a shared repository unusable for 0.2.0](bugs/snapshots/repository-shared-with-an-earlier-release.md)
 - [A repository without a root could pass for a new one](bugs/snapshots/repository-without-a-root.md)
 - [A request got a 404 across a restore onto its closed index](bugs/snapshots/request-across-a-restore-onto-a-closed-index.md)
+- [A restore onto a closed index changed what its filtered aliases select](bugs/snapshots/restore-changed-a-filtered-alias.md)
+- [A restore onto a closed index was a 500 near the copy limit](bugs/snapshots/restore-failed-at-the-copy-limit.md)
 - [A restore installed the zones of the lost cluster (O9)](bugs/snapshots/restore-installed-foreign-zones.md)
 - [A restore before finalization broke the rollback](bugs/snapshots/restore-of-a-later-format.md)
+- [A restore silently omitted a complete index](bugs/snapshots/restore-omitted-a-complete-index.md)
 - [A failed restore lost the closed index](bugs/snapshots/restore-onto-a-closed-index.md)
 - [A restore ignored the size of its shards](bugs/snapshots/restore-placement-by-size.md)
 - [A restore reported success although a shard was lost](bugs/snapshots/restore-result-of-a-lost-shard.md)
@@ -728,6 +783,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [S3 requests had no Content-MD5, and a refused deletion passed the verification](bugs/snapshots/s3-requests-without-content-md5.md)
 - [No repository could be registered on MinIO](bugs/snapshots/s3-server-closes-connections.md)
 - [A search directly after a restore missed shards](bugs/snapshots/search-after-a-restore.md)
+- [A second live reindex hid a half-filled index of a snapshot](bugs/snapshots/second-live-reindex-hid-a-half-filled-index.md)
 - [A second name disabled the mount check of a repository of 0.2.0](bugs/snapshots/second-name-of-an-unmounted-repository.md)
 - [A snapshot across an alias swap restored a write block](bugs/snapshots/snapshot-across-an-alias-swap.md)
 - [SIGTERM closed the connection of a client that waited for a snapshot](bugs/snapshots/snapshot-clients-at-stop.md)
@@ -741,6 +797,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 ## bugs/store
 
 - [The conversion of 0.1.0 segments exhausted the heap](bugs/store/conversion-exhausted-the-heap.md)
+- [Copies with different corrupt documents did not repair each other (R35)](bugs/store/copies-did-not-repair-each-other.md)
 - [One corrupt document failed the other items of a multi-get](bugs/store/corrupt-document-failed-a-multi-get.md)
 - [A corrupt record header prevented overwriting its document](bugs/store/corrupt-header-prevented-an-overwrite.md)
 - [One corrupt record header stopped the garbage collection of a shard](bugs/store/corrupt-header-stopped-the-garbage-collection.md)
@@ -750,6 +807,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [One corrupt block of metadata made a last copy red](bugs/store/corrupt-metadata-made-a-shard-red.md)
 - [A corrupt record in a segment of 0.1.0 prevented every file copy](bugs/store/corrupt-record-in-a-first-release-segment.md)
 - [A corrupt ID table or dictionary without parity made a last copy red](bugs/store/corrupt-tables-without-parity.md)
+- [A corrupt tombstone blocked its ID (R37)](bugs/store/corrupt-tombstone-blocked-its-id.md)
 - [A corrupt tombstone could not be cleared](bugs/store/corrupt-tombstone-was-permanent.md)
 - [A corrupt sector of `wal/id` made all sole copies red (UD5)](bugs/store/corrupt-wal-id.md)
 - [A failed fsync of `shards` was never repeated](bugs/store/failed-directory-fsync-was-not-repeated.md)
@@ -765,19 +823,23 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A missing `node` file destroyed its intact mirror (UD7)](bugs/store/missing-file-destroyed-its-mirror.md)
 - [One search kept every block that it had read (L3)](bugs/store/one-search-exceeded-the-block-cache.md)
 - [One sector of a small segment made a shard red](bugs/store/one-sector-of-a-small-segment-made-a-shard-red.md)
+- [The mirror of the membership file lacked the processes of a rollback](bugs/store/outdated-membership-mirror.md)
 - [Overload ended nodes, because searches kept flushed tails](bugs/store/overload-pinned-tails.md)
 - [An overwrite of a whole document kept a corrupt value](bugs/store/overwrite-kept-a-corrupt-value.md)
 - [An overwrite of a lost document left it lost on the replicas](bugs/store/overwrite-left-a-document-lost-on-replicas.md)
 - [A patch over a corrupt record header lost intact values](bugs/store/patch-over-a-corrupt-header.md)
 - [A transient read error lost values and deleted intact copies](bugs/store/read-errors-are-not-corruption.md)
+- [A replay on a full disk failed beyond three eighths of the heap (D7)](bugs/store/replay-exceeded-the-heap.md)
 - [A node that restarted on a full disk could not replay its WAL](bugs/store/replay-failed-on-a-full-disk.md)
 - [A node could not restart on a disk that stayed full](bugs/store/restart-on-a-disk-that-stays-full.md)
 - [One bit in a segment's header made a last copy red](bugs/store/segment-version-bit.md)
 - [A separate `wal` or `shards` file system had no flood stage](bugs/store/separate-mount-had-no-flood-stage.md)
 - [A shared index took its node past the flood stage](bugs/store/shared-index-crossed-the-flood-stage.md)
+- [A searched shared index took its disk past the high watermark](bugs/store/shared-index-crossed-the-high-watermark.md)
 - [The history checker accepted a compare-and-set with an outdated token](bugs/store/unchecked-outdated-tokens.md)
 - [An unreadable redundant sector reported lost documents that did not exist (UD9)](bugs/store/uncommitted-repair.md)
 - [One aggregation ended every data node](bugs/store/unmerged-results-not-counted.md)
+- [An unreadable document on a last copy prevents every new replica (R36, open)](bugs/store/unreadable-document-prevented-replicas.md)
 - [An unreadable sector of the mirrored Raft log stopped every start (UD1)](bugs/store/unreadable-raft-log-sector.md)
 - [A document with an unreadable record on a sole copy could not be overwritten or deleted (UD8)](bugs/store/unreadable-record-blocked-writes.md)
 - [An unreadable sector of an unused temporary file stopped every start (UD3)](bugs/store/unreadable-temporary-file.md)

@@ -9,3 +9,5 @@
 **Cost.** A rewrite lists its directory once more. That was not measured.
 
 **Test.** `RecordFileTest.powerLossAtAnyStepKeepsTheReserveOfAFullDisk` fails without the fix. The tester's script passes, with another fix that syncs the directory after a rewrite.
+
+**Open.** That tester also showed that two distinct files with equal bytes are not recognized, which happens to a witness's marks. It needs the identity of a file in `Disk`. `interruptedExchangeOfEqualValuesKeepsTheReserveOfAFullDisk` is expected to fail.

@@ -11,3 +11,5 @@ The first version skipped the comparison for equal mappings. A second tester wid
 **Cost.** Such a restore needs the alias to be removed first.
 
 **Tests.** `ClosedIndexRestoreTest.refusesToChangeWhatAFilteredAliasSelects` and `keepsTheClosedIndexIfAFilterOfALaterFieldIsSetDuringTheRestore` fail without the fix. The restore of the tester's script is now a 400.
+
+**Open.** A third tester showed that the comparison also refuses a later fuzzy filter on an unchanged mapping. `keepsALaterFuzzyFilterOnAnUnchangedMapping` is expected to fail.

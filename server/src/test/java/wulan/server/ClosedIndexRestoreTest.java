@@ -2,6 +2,7 @@ package wulan.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -218,6 +219,16 @@ class ClosedIndexRestoreTest {
     excludeBannedListings("public");
 
     assertThat(backups.send(400, "POST", RESTORE_PATH, null).toString()).contains("[banned]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The comparison of a live reindex refuses a filter that depends on other documents.",
+      withExceptions = AssertionError.class)
+  void keepsALaterFuzzyFilterOnAnUnchangedMapping() {
+    backups.send(200, "PUT", "/cars-1/_alias/similar", "{'filter':{'fuzzy':{'title':'sedan'}}}");
+
+    assertThat(backups.restoreSnapshot("backups/monday", null)).isZero();
   }
 
   @Test

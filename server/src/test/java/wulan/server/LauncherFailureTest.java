@@ -3,6 +3,8 @@ package wulan.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -61,6 +63,24 @@ class LauncherFailureTest {
     assertThatThrownBy(() -> ClusterLauncher.startCluster(options))
         .hasMessageContainingAll("--http-port", manifest.nodes().getFirst().http());
     assertThat(Manifest.readManifest(options.directory)).isEqualTo(manifest);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The launcher takes the addresses of the abandoned start for the real ones.",
+      withExceptions = IOException.class)
+  void startsAtTheRealPortAfterAnAbandonedStartAtAnother() throws Exception {
+    options.dataNodeCount = 2;
+    int realPort = options.firstHttpPort;
+    Manifest manifest = ClusterLauncher.startCluster(options);
+    TestCluster.waitUntil(
+        () -> Files.exists(Path.of(manifest.nodes().getLast().dataDirectory(), "cluster/applied")));
+    manifest.killAll();
+    options.firstHttpPort = TestCluster.findFreePortRange(2);
+    Manifest.planCluster(options).writeManifest(options.directory);
+    options.firstHttpPort = realPort;
+
+    assertThat(ClusterLauncher.startCluster(options).nodes()).hasSize(2);
   }
 
   @Test

@@ -2,6 +2,7 @@ package wulan.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import java.io.IOException;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -50,6 +51,23 @@ class RecordFileTest {
 
       assertThat(file.readRecord()).isEqualTo(new Counter(0));
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A replaced file with the current bytes cannot be told from a link to the current one.",
+      withExceptions = IOException.class)
+  void interruptedExchangeOfEqualValuesKeepsTheReserveOfAFullDisk() throws IOException {
+    SimulatedDisk disk = new SimulatedDisk();
+    RecordFile<Counter> file = new RecordFile<>(disk.getRoot(), "counter", Counter.class);
+    writeCounter(file, 0);
+    file.writeRecord(new Counter(0));
+    disk.getRoot().renameFile("counter.tmp", "counter.old");
+    disk.setFull(true);
+
+    file.writeRecord(new Counter(1));
+
+    assertThat(file.readRecord()).isEqualTo(new Counter(1));
   }
 
   @Test
