@@ -2,10 +2,10 @@ package wulan.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import java.io.IOException;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.runtime.disk.MirroredRecordFile;
 import wulan.runtime.disk.RecordFile;
 
@@ -55,7 +55,8 @@ class RecordFileTest {
 
   @Test
   @ExpectedToFail(
-      value = "A replaced file with the current bytes cannot be told from a link to the current one.",
+      value =
+          "A replaced file with the current bytes cannot be told from a link to the current one.",
       withExceptions = IOException.class)
   void interruptedExchangeOfEqualValuesKeepsTheReserveOfAFullDisk() throws IOException {
     SimulatedDisk disk = new SimulatedDisk();
