@@ -51,6 +51,7 @@ final class CopyBatchBuilder {
   private final JobContext context;
   private final DocumentJob job;
   private final long jobId;
+  private final boolean isAtLimit;
   private final IndexUuid source;
   private final IndexMetadata destination;
   private final CopyRules rules;
@@ -72,6 +73,7 @@ final class CopyBatchBuilder {
     this.destination = destination;
     this.entries = entries;
     jobId = request.jobId();
+    isAtLimit = job.parameters().isLimited() && request.copyLimit() == 0;
     source = job.streams().get(request.streamIndex()).shardId().index();
     rules = requireNonNull(job.copyRules());
   }
@@ -180,7 +182,7 @@ final class CopyBatchBuilder {
   private List<JobWrite.Item> createItems(Entry entry) {
     String id = entry.getId();
     CopyItems copyItems =
-        new CopyItems(job.parameters().action(), job.selectRules(id), destination);
+        new CopyItems(job.parameters().action(), job.selectRules(id, isAtLimit), destination);
     Findings findings =
         new Findings(
             false,

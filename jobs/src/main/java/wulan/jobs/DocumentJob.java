@@ -64,14 +64,18 @@ public record DocumentJob(
   /**
    * Returns the rules for the records of {@code id}. A job deletes nothing outside its {@code
    * slice}: the delete can be part of a routing change, whose document the job would not copy.
+   *
+   * @param isAtLimit whether the job has reached {@code max_docs}. It then omits matches too, and
+   *     so it reports no outdated copy
    */
-  CopyRules selectRules(String id) {
+  CopyRules selectRules(String id, boolean isAtLimit) {
     CopyRules rules = Objects.requireNonNull(copyRules);
-    return parameters.isInSlice(id)
+    boolean isInSlice = parameters.isInSlice(id);
+    return isInSlice && !isAtLimit
         ? rules
         : new CopyRules(
             rules.comparison(),
-            CopyRules.Deletes.IGNORE,
+            isInSlice ? rules.deletes() : CopyRules.Deletes.IGNORE,
             rules.reroutes(),
             rules.readsOneIndex(),
             false);

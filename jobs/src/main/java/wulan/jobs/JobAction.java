@@ -111,7 +111,7 @@ public sealed interface JobAction {
               deletes, reportsDeletes ? CopyRules.Deletes.REPORT : CopyRules.Deletes.IGNORE),
           reroutes,
           readsOneIndex,
-          deletes != CopyRules.Deletes.IGNORE && !createOnly && !isLimited);
+          deletes != CopyRules.Deletes.IGNORE && !createOnly);
     }
   }
 

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The version markers that a reindex writes for the documents that it does not copy. */
@@ -119,6 +120,35 @@ class PartialReindexTest {
     assertThat(response.path("failures").findValuesAsText("id")).containsExactly("sold");
     assertThat(response.toString()).contains("excludes version [5]", "newest source");
     cluster.sendExpecting(200, "GET", "/" + index + "/_doc/sold", null);
+  }
+
+  /** At its limit, a job also omits matches, whose older copies a later job replaces. */
+  @ParameterizedTest
+  @CsvSource({
+    "unreached, 2, '', 409",
+    "unreached-sorted, 2, rank, 409",
+    "reached, 1, rank, 200",
+  })
+  void reportsAnOlderCopyUnlessTheJobReachesMaxDocs(
+      String index, int maxDocumentCount, String sortField, int expectedStatus) {
+    sendEvent(201, index + "-earlier", "sold", "external", 3);
+    copyIndex(200, index + "-earlier", index);
+
+    JsonNode response =
+        cluster.sendExpecting(
+            expectedStatus,
+            "POST",
+            "/_reindex",
+            "{'max_docs':%d,'source':{'index':'all','query':{'match':{'status':'%s'}}%s},'dest':{'index':'%s'}}"
+                .formatted(
+                    maxDocumentCount,
+                    expectedStatus == 200 ? "active sold" : "active",
+                    sortField.isEmpty() ? "" : ",'sort':['" + sortField + "']",
+                    index));
+
+    assertThat(response.path("created").asInt()).isOne();
+    assertThat(response.path("failures").findValuesAsText("id"))
+        .isEqualTo(expectedStatus == 200 ? List.of() : List.of("sold"));
   }
 
   @Test
