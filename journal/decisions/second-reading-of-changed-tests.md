@@ -22,7 +22,7 @@ No change hides a lost write or a wrong answer. Three hid an open stall or refus
 | `copiesASegmentWithAnUnreadableDocument` became `UnreadableLastCopyTest`. | As strict. Its fix was withdrawn, so `copiesTheOtherDocuments` is expected to fail, and has a row. | |
 | `CorruptStoreTest` needs 70,000 corrupt bytes to lose a tombstone. Two cases of `LostDocumentTest` and `CorruptLargeValueTest` run in format version 4. | Forced by the parity. The small damage now has to be repaired, as do two copies without a restart. | |
 | `PartialReindexTest` expects a 409 where it expected the removal of an older copy, and where an archive's job succeeded. | Forced: the two cases have the same inputs, and the archive has the only copy. The older copy stays, but is reported. | |
-| `IncompleteDestinationsTest` expects `UNKNOWN` for two cases. | As strict, and an alias no longer exempts a case. No test covers the refusal of a restore for `UNKNOWN`, which was checked by reading. | |
+| `IncompleteDestinationsTest` expects `UNKNOWN` for two cases. | As strict, and an alias no longer exempts a case. No test covered the refusal of a restore for `UNKNOWN`. | `LiveReindexFixtureTest` has it, on a snapshot of 0.4.0. |
 | `MembershipFileTest` rolls back to 0.4.0 instead of 0.2.0. | Forced: no earlier release is a target of a rollback. It requires exact positions now. | |
 | `DurableJobTest` drains the job's owner instead of a fixed node, but no longer stopped that node. | Stricter for the drain, and weaker than needed for the stop. | It restarts the owner. |
 | `FatalSearchTest`, `FullDiskReplayTest` | As strict. The old inputs now pass, and larger ones are expected to fail. | |

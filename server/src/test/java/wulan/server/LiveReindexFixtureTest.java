@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
@@ -65,6 +66,29 @@ class LiveReindexFixtureTest {
       cluster.waitForGreen();
       assertThat(cluster.sendOk("GET", "/live-2/_count", null).path("count").asInt()).isEqualTo(2);
     }
+  }
+
+  /** The snapshot began before a live reindex into {@code live-2}, and ended after its swap. */
+  @Test
+  void restoresADestinationOfUnknownCompletenessOnlyWithPartial() throws IOException {
+    FixtureCluster.extractArchive(
+        FIXTURE_DIRECTORY.resolve("0.4.0-swap-during-snapshot-repository.zip"), directory);
+    String location = directory.resolve("backups").toString();
+    cluster = new TestCluster(directory, 1, "--repository-path", location);
+    cluster.sendExpecting(
+        200,
+        "PUT",
+        "/_snapshot/backups",
+        "{'type':'fs','settings':{'location':'" + location + "'}}");
+    String restorePath = "/_snapshot/backups/during/_restore?wait_for_completion=true";
+
+    for (String body : List.of("{'indices':'live-2'}", "{'indices':'live-*'}")) {
+      assertThat(cluster.sendExpecting(500, "POST", restorePath, body).toString())
+          .contains("[live-2] can be the incomplete destination", "partial=true");
+    }
+
+    cluster.sendExpecting(200, "POST", restorePath, "{'indices':'live-1'}");
+    cluster.sendExpecting(200, "POST", restorePath, "{'indices':'live-2','partial':true}");
   }
 
   /**
