@@ -12,4 +12,4 @@ The first version skipped the comparison for equal mappings. A second tester wid
 
 **Tests.** `ClosedIndexRestoreTest.refusesToChangeWhatAFilteredAliasSelects` and `keepsTheClosedIndexIfAFilterOfALaterFieldIsSetDuringTheRestore` fail without the fix. The restore of the tester's script is now a 400.
 
-**Open.** A third tester showed that the comparison also refuses a later fuzzy filter on an unchanged mapping. `keepsALaterFuzzyFilterOnAnUnchangedMapping` is expected to fail.
+A third tester showed that the comparison [refused too much](restore-refused-a-fuzzy-alias.md).

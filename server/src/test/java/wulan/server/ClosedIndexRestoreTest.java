@@ -221,12 +221,43 @@ class ClosedIndexRestoreTest {
     assertThat(backups.send(400, "POST", RESTORE_PATH, null).toString()).contains("[banned]");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'fuzzy':{'title':'sedan'}}",
+        "{'match_phrase_prefix':{'title':'red sed'}}",
+        "{'function_score':{'query':{'match':{'title':'sedan'}},'min_score':1}}"
+      })
+  void keepsALaterUndecidableFilterOnAnUnchangedMapping(String filter) {
+    backups.send(200, "PUT", "/cars-1/_alias/similar", "{'filter':" + filter + "}");
+
+    assertThat(backups.restoreSnapshot("backups/monday", null)).isZero();
+    backups.send(200, "GET", "/cars-1/_alias/similar", null);
+  }
+
+  @Test
+  void refusesALaterFuzzyFilterOnAFieldThatTheSnapshotIgnores() {
+    retakeSnapshotWithoutDynamicFields();
+    backups.send(200, "PUT", "/cars-1/_mapping", "{'properties':{'banned':{'type':'keyword'}}}");
+    backups.send(
+        200,
+        "PUT",
+        "/cars-1/_alias/public",
+        "{'filter':{'bool':{'must_not':{'fuzzy':{'banned':'Yes'}}}}}");
+
+    assertThat(backups.send(400, "POST", RESTORE_PATH, null).toString()).contains("[banned]");
+  }
+
   @Test
   @ExpectedToFail(
-      value = "The comparison of a live reindex refuses a filter that depends on other documents.",
+      value = "The master cannot tell whether documents were indexed again after the snapshot.",
       withExceptions = AssertionError.class)
-  void keepsALaterFuzzyFilterOnAnUnchangedMapping() {
-    backups.send(200, "PUT", "/cars-1/_alias/similar", "{'filter':{'fuzzy':{'title':'sedan'}}}");
+  void keepsALaterFilterOnAFieldThatWasUpdatedBeforeTheSnapshot() {
+    String mapping = "{'properties':{'color':{'type':'keyword','ignore_above':%d}}}";
+    backups.send(200, "PUT", "/cars-1/_mapping", mapping.formatted(10));
+    backups.send(200, "PUT", "/cars-1/_mapping", mapping.formatted(20));
+    retakeSnapshotWithoutDynamicFields();
+    backups.send(200, "PUT", "/cars-1/_alias/red", "{'filter':{'term':{'color':'red'}}}");
 
     assertThat(backups.restoreSnapshot("backups/monday", null)).isZero();
   }

@@ -25,6 +25,7 @@ final class ChainAnalyzer extends Analyzer {
    * A character filter or a token filter.
    *
    * @param normalizing whether it also applies to normalizers and to wildcard and prefix terms
+   * @param synonymLength the most words in a synonym of the filter, or 0 if it has none
    * @param synonymPrefixes null unless the filter is a {@code synonym_graph}
    * @param graphStage for a {@code synonym} filter, the {@code synonym_graph} with its rules. That
    *     has {@code synonymPrefixes} only if a synonym has several words
@@ -34,10 +35,11 @@ final class ChainAnalyzer extends Analyzer {
       String type,
       UnaryOperator<T> wrapper,
       boolean normalizing,
+      int synonymLength,
       @Nullable SynonymPrefixes synonymPrefixes,
       @Nullable Stage<T> graphStage) {
     Stage(String name, String type, UnaryOperator<T> wrapper, boolean normalizing) {
-      this(name, type, wrapper, normalizing, null, null);
+      this(name, type, wrapper, normalizing, 0, null, null);
     }
   }
 
@@ -176,8 +178,29 @@ final class ChainAnalyzer extends Analyzer {
   }
 
   private static boolean hasFlatPhrases(Stage<TokenStream> stage) {
-    Stage<TokenStream> graphStage = stage.graphStage();
-    return graphStage != null && graphStage.synonymPrefixes() != null;
+    return stage.graphStage() != null && stage.synonymLength() > 1;
+  }
+
+  /**
+   * Returns why a phrase can miss a text that this analyzer has indexed, or null. After synonyms,
+   * these filters give a word a position that depends on the text outside the phrase.
+   */
+  @Nullable String findPhraseConflict() {
+    Stage<TokenStream> synonyms = null;
+    for (Stage<TokenStream> stage : tokenFilters) {
+      if (stage.synonymLength() > (synonyms == null ? 0 : synonyms.synonymLength())) {
+        synonyms = stage;
+      } else if (synonyms != null && stage.type().equals("unique")) {
+        return "the [unique] filter [%s] without [only_on_same_position] follows the synonym filter [%s]"
+            .formatted(stage.name(), synonyms.name());
+      } else if (synonyms != null
+          && synonyms.synonymLength() > 1
+          && stage.type().equals("shingle")) {
+        return "the [shingle] filter [%s] follows the filter [%s], which has a synonym of several words"
+            .formatted(stage.name(), synonyms.name());
+      }
+    }
+    return null;
   }
 
   /** Returns this analyzer with a graph and {@code flattening} for each such filter. */

@@ -149,6 +149,20 @@ public final class IndexAnalyzers {
         base.positionIncrementGap());
   }
 
+  /** Throws a 400 if a phrase could miss a text that the analyzer {@code name} has indexed. */
+  public void checkPhraseSupport(String name) {
+    String conflict =
+        isConfigured(name) && getAnalyzer(name).analyzer() instanceof ChainAnalyzer chain
+            ? chain.findPhraseConflict()
+            : null;
+    if (conflict != null) {
+      throw WulanException.createIllegalArgument(
+          ("a phrase could miss a text that the analyzer [%s] indexes, because %s; use the synonyms only"
+                  + " in a [search_analyzer], or name the analyzer only in fields with [index_options] [freqs]")
+              .formatted(name, conflict));
+    }
+  }
+
   /** Returns the analyzer that emits its input as one token. */
   public NamedAnalyzer getKeywordAnalyzer() {
     return keywordAnalyzer;
@@ -427,11 +441,16 @@ public final class IndexAnalyzers {
               type.equals(Multiplexer.TYPE)
                   ? createMultiplexer(reference, options, precedingChain)
                   : TokenFilters.createTokenFilter(type, options, settings, precedingChain);
+          int synonymLength =
+              filter instanceof SynonymFilterFactory factory
+                  ? factory.synonyms().maxHorizontalContext
+                  : stageType.equals(Multiplexer.SYNONYM_STAGE_TYPE) ? 1 : 0;
           return new ChainAnalyzer.Stage<>(
               name,
               stageType,
               FilterGuard.guardFilter(name, stageType, filter),
               TokenFilters.NORMALIZING_TYPES.contains(type) || type.equals("icu_transform"),
+              synonymLength,
               type.equals("synonym_graph") ? new SynonymPrefixes(options, precedingChain) : null,
               filter instanceof SynonymFilterFactory factory && !factory.emitsGraph()
                   ? new ChainAnalyzer.Stage<>(
@@ -439,9 +458,8 @@ public final class IndexAnalyzers {
                       "synonym_graph",
                       FilterGuard.guardFilter(name, "synonym_graph", factory.toGraphFactory()),
                       false,
-                      factory.synonyms().maxHorizontalContext > 1
-                          ? new SynonymPrefixes(options, precedingChain)
-                          : null,
+                      synonymLength,
+                      synonymLength > 1 ? new SynonymPrefixes(options, precedingChain) : null,
                       null)
                   : null);
         });

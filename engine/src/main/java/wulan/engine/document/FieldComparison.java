@@ -28,8 +28,10 @@ import wulan.state.mapping.Mapping;
 /**
  * Tells whether a filter selects the same documents in two indices with equal sources. Every
  * difference counts, unless a rule here shows that it changes no match.
+ *
+ * @param isRestore whether the documents differ in any case, so that a filter may depend on them
  */
-record FieldComparison(IndexMetadata source, IndexMetadata destination) {
+record FieldComparison(IndexMetadata source, IndexMetadata destination, boolean isRestore) {
   /** The parameters that change the storage, the scores or the output of a field, but no match. */
   private static final Set<String> NEUTRAL_PARAMETERS =
       Set.of(
@@ -63,17 +65,21 @@ record FieldComparison(IndexMetadata source, IndexMetadata destination) {
         return "the field [" + path + "] " + difference;
       }
     }
-    return findQueryDifference(filter);
+    return findQueryDifference(filter, paths);
   }
 
-  private @Nullable String findQueryDifference(Query filter) {
+  private @Nullable String findQueryDifference(Query filter, Set<String> paths) {
     List<String> analyzerNames =
         Stream.of("analyzer", "quoteAnalyzer")
             .flatMap(component -> RecordTrees.listComponents(filter, component).stream())
             .map(name -> "analyzer." + name)
             .toList();
-    if (!WriteFilter.isDecidable(filter)) {
+    boolean isDecidable = WriteFilter.isDecidable(filter);
+    if (!isDecidable && !isRestore) {
       return "its matches depend on the other documents of each shard";
+    } else if (!isDecidable
+        && !describeScoring(source, paths).equals(describeScoring(destination, paths))) {
+      return "its matches can depend on the shard count or on a similarity, which differs";
     } else if (!analyzerNames.isEmpty() && !hasEqualDefinitions(analyzerNames)) {
       return "its analyzer has another definition";
     } else if (QueryFields.collectFields(filter).patterns().contains("*")
@@ -83,6 +89,18 @@ record FieldComparison(IndexMetadata source, IndexMetadata destination) {
       return "[index.query.default_field] has another value";
     }
     return null;
+  }
+
+  private static List<Object> describeScoring(IndexMetadata index, Set<String> paths) {
+    String prefix = IndexSettings.SIMILARITY.key();
+    List<Object> description = new ArrayList<>();
+    description.add(index.shardCount());
+    description.add(index.settings().values().subMap(prefix, prefix + Character.MAX_VALUE));
+    for (String path : paths) {
+      FieldMapping field = index.mapping().getField(path);
+      description.add(field == null ? "" : Objects.toString(field.findString("similarity"), ""));
+    }
+    return description;
   }
 
   private @Nullable String findFieldDifference(String path) {

@@ -3,6 +3,8 @@ package wulan.engine.document;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -70,6 +72,30 @@ public final class SchemaValidator implements IndexValidator {
       checkVersion3Mapping(index);
     }
     schema.findFields("*").forEach(SchemaValidator::checkField);
+    if (index.analysisVersion() >= 5) {
+      listPositionalAnalyzers(index.mapping()).forEach(schema.getAnalyzers()::checkPhraseSupport);
+    }
+  }
+
+  /** Returns the names of the analyzers that index positions, also for later dynamic fields. */
+  private static Set<String> listPositionalAnalyzers(Mapping mapping) {
+    Set<String> names = new TreeSet<>(List.of("default"));
+    mapping.fields().values().stream()
+        .filter(FieldMapping::hasPositions)
+        .flatMap(field -> Stream.ofNullable(field.findString("analyzer")))
+        .forEach(names::add);
+    Stream.ofNullable(mapping.root().findParameter("dynamic_templates"))
+        .forEach(templates -> addTemplateAnalyzers(templates, names));
+    return names;
+  }
+
+  private static void addTemplateAnalyzers(JsonNode node, Set<String> names) {
+    if (node.path("analyzer").isTextual()
+        && node.path("index").asBoolean(true)
+        && !node.path("index_options").asText().matches("docs|freqs")) {
+      names.add(node.path("analyzer").asText());
+    }
+    node.forEach(child -> addTemplateAnalyzers(child, names));
   }
 
   @Override
@@ -90,9 +116,9 @@ public final class SchemaValidator implements IndexValidator {
 
   @Override
   public @Nullable String findFilterChange(
-      IndexMetadata source, IndexMetadata destination, JsonNode filter) {
+      IndexMetadata source, IndexMetadata destination, JsonNode filter, boolean isRestore) {
     var query = filterParser.apply(filter);
-    String difference = new FieldComparison(source, destination).findDifference(query);
+    String difference = new FieldComparison(source, destination, isRestore).findDifference(query);
     return difference != null || source.analysisVersion() >= 3
         ? difference
         : new QueryCompiler(destination, schemas.getSchema(destination), 0)

@@ -3,6 +3,7 @@ package wulan.engine.document;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import wulan.api.query.Query;
@@ -33,10 +34,26 @@ class FieldComparisonTest {
   })
   void analysisVersion5ChangesOnlyFieldsWithIndexedSynonyms(
       int sourceVersion, String field, boolean differs) {
-    FieldComparison comparison = new FieldComparison(createIndex(sourceVersion), createIndex(5));
+    FieldComparison comparison =
+        new FieldComparison(createIndex(sourceVersion), createIndex(5), false);
 
     assertThat(comparison.findDifference(new Query.Term(field, "bali", false)))
         .isEqualTo(differs ? "the field [" + field + "] has another analysis" : null);
+  }
+
+  @Test
+  void acceptsAnUndecidableFilterOnlyForARestoreWithEqualSimilarities() {
+    Query filter = new Query.Prefix("plain", "bal", false, "top_terms_3");
+    IndexMetadata index = createIndex(5);
+    IndexMetadata changed =
+        index.withSettings(
+            index.settings().withSetting("index.similarity.default.type", "boolean"));
+
+    assertThat(new FieldComparison(index, index, true).findDifference(filter)).isNull();
+    assertThat(new FieldComparison(index, changed, true).findDifference(filter))
+        .contains("similarity");
+    assertThat(new FieldComparison(index, index, false).findDifference(filter))
+        .contains("other documents");
   }
 
   private static IndexMetadata createIndex(int analysisVersion) {

@@ -60,7 +60,8 @@ final class RestoredFilters {
       return;
     }
     String problem = validator.findFilterProblem(stored, filter);
-    String change = problem != null ? problem : validator.findFilterChange(closed, stored, filter);
+    String change =
+        problem != null ? problem : validator.findFilterChange(closed, stored, filter, true);
     if (change != null) {
       throw createRefusal(alias, closed, "in the snapshot, " + change);
     }

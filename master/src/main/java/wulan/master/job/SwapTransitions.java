@@ -346,7 +346,7 @@ final class SwapTransitions {
               .formatted(alias.name(), destination.name(), problem));
     }
     String change =
-        problem == null ? validator.findFilterChange(source, destination, filter) : null;
+        problem == null ? validator.findFilterChange(source, destination, filter, false) : null;
     if (change != null) {
       throw WulanException.createIllegalArgument(
           "the filter of alias [%s] could select other documents in [%s], where %s; change or remove that alias first"

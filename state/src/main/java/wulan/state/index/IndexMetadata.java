@@ -3,6 +3,7 @@ package wulan.state.index;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.codec.Since;
@@ -194,11 +195,35 @@ public record IndexMetadata(
   }
 
   /**
-   * Returns whether a new index with this definition can analyze differently. Version 5 changes
-   * only the filter type {@code synonym}.
+   * Returns whether a new index with this definition can analyze differently, or be refused.
+   * Version 5 changes only the filter type {@code synonym}, and the filters that can follow
+   * synonyms.
    */
   public boolean hasOutdatedAnalysis() {
-    return analysisVersion < 4 || (analysisVersion == 4 && definesFlatSynonyms(settings.values()));
+    return analysisVersion < 4
+        || (analysisVersion == 4
+            && (definesFlatSynonyms(settings.values()) || renumbersSynonymGraphs()));
+  }
+
+  /** Returns whether an analyzer has {@code shingle} or {@code unique} after a synonym graph. */
+  private boolean renumbersSynonymGraphs() {
+    String prefix = IndexSettings.ANALYSIS.key() + "analyzer.";
+    return settings.values().subMap(prefix, prefix + Character.MAX_VALUE).entrySet().stream()
+        .filter(entry -> entry.getKey().endsWith(".filter"))
+        .map(Map.Entry::getValue)
+        .anyMatch(
+            filters ->
+                (filters.isArray() ? filters.valueStream() : Stream.of(filters))
+                    .flatMap(names -> Settings.splitList(names.asText()).stream())
+                    .map(this::resolveFilterType)
+                    .dropWhile(type -> !type.equals("synonym_graph"))
+                    .anyMatch(type -> type.equals("shingle") || type.equals("unique")));
+  }
+
+  private String resolveFilterType(String name) {
+    JsonNode type =
+        settings.values().get(IndexSettings.ANALYSIS.key() + "filter." + name + ".type");
+    return type == null ? name : type.asText();
   }
 
   /** Returns whether {@code settingValues} define a filter of the type {@code synonym}. */

@@ -18,9 +18,11 @@ public interface IndexValidator {
   /**
    * Returns how {@code destination} would read a valid {@code filter} by other rules than {@code
    * source}, or null.
+   *
+   * @param isRestore whether {@code destination} is a snapshot, whose documents differ in any case
    */
   default @Nullable String findFilterChange(
-      IndexMetadata source, IndexMetadata destination, JsonNode filter) {
+      IndexMetadata source, IndexMetadata destination, JsonNode filter, boolean isRestore) {
     return null;
   }
 
