@@ -18,7 +18,7 @@ On an overloaded machine, with about 2,500 documents that all repeat the terms o
 
 | how it showed | cause | state | test in `OwnTextTest` |
 |---|---|---|---|
-| A phrase with a `slop` missed its own text, which it found without one. | Lucene's sloppy phrase can miss an exact match if terms repeat. | Fixed: the phrase of the document's own terms is also tried without a slop, which costs one clause. | `findsItsOwnTextWithASlopIfIndexedSynonymsRepeatATerm` |
+| A phrase with a `slop` missed its own text, which it found without one. | Lucene's sloppy phrase can miss an exact match if terms repeat. | [Fixed](phrases-at-shared-positions.md). | `findsItsOwnTextWithASlopIfIndexedSynonymsRepeatATerm` |
 | `fvh` was a 500, also in release 0.4.0. | The terms of a phrase had overlapping offsets. | Fixed: the overlap is marked once. | `highlightsASloppyPhraseOfOverlappingSynonymsWithTermVectors` |
-| `fvh` marked nothing for a sloppy phrase. | Other terms of a flattened synonym lie between those of the phrase. | Open, and no fix was tried. | `highlightsASloppyPhraseOfIndexedSynonymsWithTermVectors` |
-| With `shingle` or `unique` after the synonyms, a phrase missed a text that contains it. | These filters give the terms of a synonym positions that depend on the surrounding text. | Open. Indexing such a chain as analysis version 4 does is worse: of 500 random phrases, that missed 174 and 78, against 51 and 49. | `findsAPhraseThatEndsInsideASynonymBeforeAShingleFilter`, `findsAPhraseWithARepeatedSynonymBeforeAUniqueFilter` |
+| `fvh` marked nothing for a sloppy phrase. | Other terms of a flattened synonym lie between those of the phrase. | [Fixed](vector-highlighter-missed-a-phrase.md). | `highlightsASloppyPhraseOfIndexedSynonymsWithTermVectors` |
+| With `shingle` or `unique` after the synonyms, a phrase missed a text that contains it. | These filters give the terms of a synonym positions that depend on the surrounding text. | [Refused](shingle-or-unique-after-synonyms.md) for new indices. Indexing such a chain as analysis version 4 does is worse: of 500 random phrases, that missed 174 and 78, against 51 and 49. | `findsAPhraseThatEndsWithASynonymBeforeAShingleFilter`, `findsAPhraseWithARepeatedSynonymBeforeAUniqueFilter` |

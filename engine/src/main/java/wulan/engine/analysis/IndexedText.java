@@ -111,10 +111,32 @@ public final class IndexedText {
 
   /** Returns the phrase that the one of {@code sections} must also accept, or null. */
   public @Nullable NavigableMap<Integer, List<BytesRef>> findPhraseAlternative(
-      List<List<Path>> sections) {
+      List<List<Path>> sections, boolean endsWithPrefix) {
     return positionsByTerm.isEmpty() || containsPhrase(sections) || !expectsMatch()
         ? null
-        : selectTerms(-1, Integer.MAX_VALUE);
+        : selectPhrase(endsWithPrefix);
+  }
+
+  /** The further words of a synonym can follow the text's last word, which has to be the prefix. */
+  private NavigableMap<Integer, List<BytesRef>> selectPhrase(boolean endsWithPrefix) {
+    NavigableMap<Integer, List<BytesRef>> phrase = selectTerms(-1, Integer.MAX_VALUE);
+    if (!endsWithPrefix) {
+      return phrase;
+    }
+    NavigableMap<Integer, List<Token>> tokensByPosition = tokens.getTokensByPosition();
+    int endOffset =
+        tokensByPosition.values().stream()
+            .flatMap(List::stream)
+            .mapToInt(Token::endOffset)
+            .max()
+            .orElse(0);
+    for (Map.Entry<Integer, List<Token>> entry : tokensByPosition.descendingMap().entrySet()) {
+      Token token = Collections.min(entry.getValue(), PREFERENCE);
+      if (!token.isSynonym()) {
+        return token.endOffset() == endOffset ? phrase.headMap(entry.getKey(), true) : phrase;
+      }
+    }
+    return phrase;
   }
 
   /**
@@ -123,7 +145,7 @@ public final class IndexedText {
    * words after it. Each phrase includes the synonym's first words, so it matches no other gap.
    */
   public Set<NavigableMap<Integer, List<BytesRef>>> listEnclosingPhrases(
-      List<List<Path>> sections) {
+      List<List<Path>> sections, boolean endsWithPrefix) {
     Set<NavigableMap<Integer, List<BytesRef>>> phrases = new LinkedHashSet<>();
     ChainAnalyzer chain = ShingleAnalyzer.findChain(indexAnalyzer);
     if (chain == null || tokens.getTermsByPosition().size() < 2) {
@@ -137,7 +159,7 @@ public final class IndexedText {
           && expectsMatch()
           && document.listReplacedOffsets(indexAnalyzer).stream()
               .allMatch(offset -> offset > prefix.length())) {
-        phrases.add(document.selectTerms(-1, Integer.MAX_VALUE));
+        phrases.add(document.selectPhrase(endsWithPrefix));
       }
     }
     return phrases.size() <= MAX_SEPARATE_PHRASE_COUNT ? phrases : mergePhrases(phrases);

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.document.Field;
 import org.apache.lucene.document.TextField;
@@ -21,6 +22,7 @@ import org.apache.lucene.index.memory.MemoryIndex;
 import org.apache.lucene.queries.spans.SpanQuery;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MultiPhraseQuery;
+import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryVisitor;
 import org.apache.lucene.search.TermQuery;
@@ -55,6 +57,8 @@ final class VectorHighlighting extends SimpleFragmentsBuilder {
   private final Highlight.Field options;
   private final Analyzer analyzer;
   private final Query query;
+  private final List<String> paths;
+  private final boolean sharesPositions;
   private List<String> values = List.of();
 
   VectorHighlighting(IndexSchema schema, SchemaField field, Highlight.Field options, Query query) {
@@ -68,6 +72,14 @@ final class VectorHighlighting extends SimpleFragmentsBuilder {
     this.analyzer =
         OffsetLimitAnalyzer.limitAnalyzer(schema.getIndexAnalyzer(), options.maxAnalyzerOffset());
     this.query = query;
+    paths =
+        options.matchedFields().isEmpty()
+            ? List.of(path)
+            : options.matchedFields().stream().distinct().toList();
+    sharesPositions =
+        paths.stream()
+            .flatMap(matchedPath -> Stream.ofNullable(schema.findField(matchedPath)))
+            .anyMatch(matched -> !matched.getIndexAnalyzer().hasDistinctPositions());
     setDiscreteMultiValueHighlighting(true);
   }
 
@@ -80,28 +92,16 @@ final class VectorHighlighting extends SimpleFragmentsBuilder {
     values = newValues.stream().filter(value -> !value.isEmpty()).toList();
     try {
       MemoryIndex index = new MemoryIndex(true);
-      List<String> paths =
-          options.matchedFields().isEmpty()
-              ? List.of(path)
-              : options.matchedFields().stream().distinct().toList();
       for (String matchedPath : paths) {
         index.addField(matchedPath, new JoinedValuesStream(analyzer, matchedPath, values));
       }
       LeafReader reader = (LeafReader) index.createSearcher().getIndexReader();
-      FieldQuery fieldQuery =
-          new UnwrappingFieldQuery(
-              query,
-              options.requiresFieldMatch() ? reader : new AnyFieldReader(reader, paths.getFirst()),
-              options.requiresFieldMatch());
-      FieldPhraseList[] phraseLists = new FieldPhraseList[paths.size()];
-      for (int i = 0; i < phraseLists.length; i++) {
-        phraseLists[i] =
-            new FieldPhraseList(
-                new FieldTermStack(reader, 0, paths.get(i), fieldQuery),
-                fieldQuery,
-                options.vectorOptions().phraseLimit());
+      FieldPhraseList phrases = findPhrases(reader, false);
+      if (sharesPositions && phrases.getPhraseList().isEmpty()) {
+        // Lucene misses a phrase if other terms of the query, such as synonyms, lie between its
+        // own.
+        phrases = findPhrases(reader, true);
       }
-      FieldPhraseList phrases = new FieldPhraseList(phraseLists);
       TagBudget.checkMatchCount(options, phrases.getPhraseList().size());
       if (phrases.getPhraseList().isEmpty()) {
         return new FragmentFormatter(options)
@@ -126,6 +126,24 @@ final class VectorHighlighting extends SimpleFragmentsBuilder {
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
+  }
+
+  private FieldPhraseList findPhrases(LeafReader reader, boolean splitsPhrases) throws IOException {
+    FieldQuery fieldQuery =
+        new UnwrappingFieldQuery(
+            query,
+            options.requiresFieldMatch() ? reader : new AnyFieldReader(reader, paths.getFirst()),
+            options.requiresFieldMatch(),
+            splitsPhrases);
+    FieldPhraseList[] phraseLists = new FieldPhraseList[paths.size()];
+    for (int i = 0; i < phraseLists.length; i++) {
+      phraseLists[i] =
+          new FieldPhraseList(
+              new FieldTermStack(reader, 0, paths.get(i), fieldQuery),
+              fieldQuery,
+              options.vectorOptions().phraseLimit());
+    }
+    return new FieldPhraseList(phraseLists);
   }
 
   @Override
@@ -216,8 +234,13 @@ final class VectorHighlighting extends SimpleFragmentsBuilder {
 
   /** Lucene's class drops the queries that it does not know. */
   private static final class UnwrappingFieldQuery extends FieldQuery {
-    UnwrappingFieldQuery(Query query, IndexReader reader, boolean requiresFieldMatch)
+    /** Whether each phrase that matches the field stands for its terms. */
+    private final boolean splitsPhrases;
+
+    UnwrappingFieldQuery(
+        Query query, IndexReader reader, boolean requiresFieldMatch, boolean splitsPhrases)
         throws IOException {
+      this.splitsPhrases = splitsPhrases; // Lucene's constructor calls flatten.
       super(query, reader, true, requiresFieldMatch);
     }
 
@@ -228,7 +251,9 @@ final class VectorHighlighting extends SimpleFragmentsBuilder {
       Query unwrapped = FieldHighlighting.unwrapQuery(query);
       if (unwrapped != null) {
         flatten(unwrapped, searcher, flatQueries, boost);
-      } else if (query instanceof SpanQuery || query instanceof MultiPhraseQuery) {
+      } else if (query instanceof SpanQuery
+          || query instanceof MultiPhraseQuery
+          || (splitsPhrases && query instanceof PhraseQuery)) {
         Set<Term> terms = new TreeSet<>();
         if (searcher.count(query) > 0) {
           searcher.rewrite(query).visit(QueryVisitor.termCollector(terms));

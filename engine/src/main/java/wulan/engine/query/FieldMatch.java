@@ -181,18 +181,14 @@ class FieldMatch {
       sections = graph.listPositions();
     }
     List<Query> phrases = new ArrayList<>(List.of(phrase));
-    NavigableMap<Integer, List<BytesRef>> alternative = document.findPhraseAlternative(sections);
+    NavigableMap<Integer, List<BytesRef>> alternative =
+        document.findPhraseAlternative(sections, endsWithPrefix);
     if (alternative != null) {
       compilation.countLeaf();
       phrases.add(Phrases.createPhraseQuery(field, alternative, slop, expansionCount));
-      if (slop > 0) {
-        // Lucene's sloppy phrase can miss an exact match if its terms repeat.
-        compilation.countLeaf();
-        phrases.add(Phrases.createPhraseQuery(field, alternative, 0, expansionCount));
-      }
     }
     for (NavigableMap<Integer, List<BytesRef>> enclosing :
-        document.listEnclosingPhrases(sections)) {
+        document.listEnclosingPhrases(sections, endsWithPrefix)) {
       phrases.add(createEnclosingQuery(enclosing, termsByPosition.size(), slop, expansionCount));
     }
     return phrases.size() == 1 ? phrase : new DisjunctionMaxQuery(phrases, 0);

@@ -3,9 +3,13 @@ package wulan.engine.query;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.ToIntFunction;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.queries.spans.SpanMultiTermQueryWrapper;
 import org.apache.lucene.queries.spans.SpanNearQuery;
@@ -14,6 +18,7 @@ import org.apache.lucene.queries.spans.SpanQuery;
 import org.apache.lucene.queries.spans.SpanTermQuery;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.DisjunctionMaxQuery;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MultiPhraseQuery;
 import org.apache.lucene.search.PhraseQuery;
@@ -21,6 +26,7 @@ import org.apache.lucene.search.PrefixQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryVisitor;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.analysis.TokenGraph;
 import wulan.engine.document.SchemaField;
@@ -31,9 +37,46 @@ import wulan.runtime.WulanException;
  * is a prefix that stands for at most that many terms.
  */
 final class Phrases {
+  /** A {@link Term} with its copy of the bytes, apart from their length. */
+  private static final int TERM_OVERHEAD_BYTES = 80;
+
   private Phrases() {}
 
   static Query createPhraseQuery(
+      SchemaField field,
+      NavigableMap<Integer, List<BytesRef>> bytesByPosition,
+      int slop,
+      int expansionCount) {
+    Query phrase = createSinglePhrase(field, bytesByPosition, slop, expansionCount);
+    if (slop == 0
+        || field.getIndexAnalyzer().hasDistinctPositions()
+        || !repeatsTerm(bytesByPosition, expansionCount > 0)) {
+      return phrase;
+    }
+    // Lucene's sloppy phrase can miss an exact match if its terms repeat, and the index repeats
+    // them at further positions. The exact phrase has no higher score for any other match.
+    return new DisjunctionMaxQuery(
+        List.of(phrase, createSinglePhrase(field, bytesByPosition, 0, expansionCount)), 0);
+  }
+
+  private static boolean repeatsTerm(
+      NavigableMap<Integer, List<BytesRef>> bytesByPosition, boolean endsWithPrefix) {
+    Set<BytesRef> earlierTerms = new HashSet<>();
+    for (Map.Entry<Integer, List<BytesRef>> entry : bytesByPosition.entrySet()) {
+      boolean isPrefix = endsWithPrefix && entry.getKey().equals(bytesByPosition.lastKey());
+      for (BytesRef term : entry.getValue()) {
+        if (isPrefix
+            ? earlierTerms.stream().anyMatch(earlier -> StringHelper.startsWith(earlier, term))
+            : earlierTerms.contains(term)) {
+          return true;
+        }
+      }
+      earlierTerms.addAll(entry.getValue());
+    }
+    return false;
+  }
+
+  private static Query createSinglePhrase(
       SchemaField field,
       NavigableMap<Integer, List<BytesRef>> bytesByPosition,
       int slop,
@@ -73,7 +116,8 @@ final class Phrases {
     checkPositions(field);
     if (compilation.expandsPhrases) {
       try {
-        Query query = createExpandedQuery(field, sections, slop, expansionCount);
+        Query query =
+            createExpandedQuery(compilation.compiler, field, sections, slop, expansionCount);
         compilation.hasExpandedPhrase = true;
         return query;
       } catch (IndexSearcher.TooManyClauses _) {
@@ -121,7 +165,11 @@ final class Phrases {
    * Returns a query with the scores of OpenSearch, whose clauses can multiply with each section.
    */
   private static Query createExpandedQuery(
-      SchemaField field, List<List<TokenGraph.Path>> sections, int slop, int expansionCount) {
+      QueryCompiler compiler,
+      SchemaField field,
+      List<List<TokenGraph.Path>> sections,
+      int slop,
+      int expansionCount) {
     boolean hasGapAlternative =
         sections.stream()
             .anyMatch(paths -> paths.size() > 1 && paths.stream().anyMatch(TokenGraph.Path::isGap));
@@ -129,13 +177,15 @@ final class Phrases {
     if (slop == 0 && !hasGapAlternative) {
       boolean needsCombinations =
           sections.subList(0, sections.size() - 1).stream()
-                  .anyMatch(Phrases::hasEnclosingAlternative)
-              && countCombinedTerms(sections) <= IndexSearcher.getMaxClauseCount();
+                  .anyMatch(paths -> hasEnclosingAlternative(paths, false))
+              && sumCombinedTerms(sections, _ -> 1) <= IndexSearcher.getMaxClauseCount();
       return createSpanQuery(
-          field, needsCombinations ? List.of(combinePaths(sections)) : sections, expansionCount);
+          field,
+          needsCombinations ? List.of(expandPaths(compiler, sections)) : sections,
+          expansionCount);
     }
     BooleanQuery.Builder anyPhrase = new BooleanQuery.Builder();
-    for (TokenGraph.Path path : combinePaths(sections)) {
+    for (TokenGraph.Path path : expandPaths(compiler, sections)) {
       if (!path.isGap()) {
         anyPhrase.add(
             createPhraseQuery(field, path.getTermsByPosition(), slop, expansionCount),
@@ -148,14 +198,18 @@ final class Phrases {
   /**
    * Returns whether one alternative can match strictly inside another. Lucene then advances the
    * following clause past the end of the outer match, before it tries the inner one.
+   *
+   * @param sharesPositions whether a position of the index can have several terms, so that the two
+   *     alternatives need no common term
    */
-  private static boolean hasEnclosingAlternative(List<TokenGraph.Path> paths) {
+  private static boolean hasEnclosingAlternative(
+      List<TokenGraph.Path> paths, boolean sharesPositions) {
     for (TokenGraph.Path outer : paths) {
       for (TokenGraph.Path inner : paths) {
         List<@Nullable BytesRef> innerTerms = inner.terms();
         if (outer.terms().size() >= innerTerms.size() + 2
             && outer.terms().subList(1, outer.terms().size() - 1).stream()
-                .anyMatch(term -> term == null || innerTerms.contains(term))) {
+                .anyMatch(term -> sharesPositions || term == null || innerTerms.contains(term))) {
           return true;
         }
       }
@@ -163,15 +217,35 @@ final class Phrases {
     return false;
   }
 
-  /** Returns the total length of the paths of {@link #combinePaths}, without creating them. */
-  private static double countCombinedTerms(List<List<TokenGraph.Path>> sections) {
+  /** As {@link #combinePaths}, within the memory that a search can spend on such paths. */
+  private static List<TokenGraph.Path> expandPaths(
+      QueryCompiler compiler, List<List<TokenGraph.Path>> sections) {
+    double byteCount =
+        sumCombinedTerms(sections, term -> TERM_OVERHEAD_BYTES + (term == null ? 0 : term.length));
+    if (!compiler.tryReservePhraseBytes(byteCount)) {
+      throw new IndexSearcher.TooManyClauses();
+    }
+    return combinePaths(sections);
+  }
+
+  /**
+   * Sums {@code weight} over the terms and gaps of {@link #combinePaths}, without creating them.
+   */
+  private static double sumCombinedTerms(
+      List<List<TokenGraph.Path>> sections, ToIntFunction<@Nullable BytesRef> weight) {
     double combinationCount = 1;
-    double averageLength = 0;
+    double averageWeight = 0;
     for (List<TokenGraph.Path> paths : sections) {
       combinationCount *= paths.size();
-      averageLength += paths.stream().mapToInt(path -> path.terms().size()).average().orElseThrow();
+      long sectionWeight = 0;
+      for (TokenGraph.Path path : paths) {
+        for (BytesRef term : path.terms()) {
+          sectionWeight += weight.applyAsInt(term);
+        }
+      }
+      averageWeight += (double) sectionWeight / paths.size();
     }
-    return combinationCount * averageLength;
+    return combinationCount * averageWeight;
   }
 
   /** Returns every path through all sections. */
@@ -199,6 +273,7 @@ final class Phrases {
     // The clauses of the sections from the current one to the last; null is a gap.
     List<@Nullable SpanQuery> clauses = new ArrayList<>();
     long termCount = 0;
+    boolean sharesPositions = !field.getIndexAnalyzer().hasDistinctPositions();
     for (int i = sections.size() - 1; i >= 0; i--) {
       boolean isLast = i == sections.size() - 1;
       List<List<@Nullable SpanQuery>> alternatives = new ArrayList<>();
@@ -209,7 +284,7 @@ final class Phrases {
       if (alternatives.size() == 1) {
         clauses.addAll(0, alternatives.getFirst());
         continue;
-      } else if (!isLast && hasEnclosingAlternative(sections.get(i))) {
+      } else if (!isLast && hasEnclosingAlternative(sections.get(i), sharesPositions)) {
         List<SpanQuery> branches = createBranchesByLength(field, alternatives, clauses);
         termCount *= branches.size();
         TokenGraph.checkClauseCount(termCount);

@@ -6,6 +6,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.lucene.search.FuzzyTermsEnum;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
@@ -38,6 +39,9 @@ public final class QueryCompiler {
   /** Each script is a class, and has caches on each thread that runs it. */
   private static final int MAX_SCRIPT_COUNT = 128;
 
+  /** Enough for the clause limit of phrases with 20 words each. */
+  private static final long MAX_EXPANDED_PHRASE_BYTES = 2 << 20;
+
   /** Shared by all compilations, so that its limits apply to the search as a whole. */
   final PatternQueries patterns = new PatternQueries();
 
@@ -52,6 +56,7 @@ public final class QueryCompiler {
   private boolean isConfined;
   private boolean limitsNesting;
   private volatile boolean readClock;
+  private final AtomicLong expandedPhraseBytes = new AtomicLong();
 
   /**
    * @param nowMillis the value of {@code now} in date math, the same on all nodes
@@ -71,6 +76,7 @@ public final class QueryCompiler {
   public QueryCompiler copyCompiler() {
     QueryCompiler copy = new QueryCompiler(index, schema, nowMillis);
     copy.patterns.addUsage(patterns);
+    copy.expandedPhraseBytes.set(expandedPhraseBytes.get());
     copy.knnScope = knnScope;
     copy.validatedSchema = validatedSchema;
     copy.isConfined = isConfined;
@@ -119,6 +125,19 @@ public final class QueryCompiler {
   int getMaxLeafCount() {
     boolean hasFurtherFields = validatedSchema != null && !validatedSchema.equals(schema);
     return IndexSearcher.getMaxClauseCount() * (hasFurtherFields ? UNVALIDATED_CLAUSE_FACTOR : 1);
+  }
+
+  /** Counts {@code byteCount} of expanded phrases, unless the search would exceed their limit. */
+  boolean tryReservePhraseBytes(double byteCount) {
+    if (expandedPhraseBytes.get() + byteCount > MAX_EXPANDED_PHRASE_BYTES) {
+      return false;
+    }
+    expandedPhraseBytes.addAndGet((long) byteCount);
+    // A percolation holds one saved search at a time, but has one account for all of them.
+    if (index != null) {
+      TaskMemory.reserveBytes((long) byteCount);
+    }
+    return true;
   }
 
   /** Returns whether {@code field} is absent from the schema of {@link #setValidatedSchema}. */

@@ -14,12 +14,16 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.QueryVisitor;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import wulan.dsl.query.QueryParser;
 import wulan.engine.analysis.TokenGraph;
 import wulan.engine.cases.LocalIndices;
 import wulan.engine.cases.Scenario;
@@ -527,6 +531,40 @@ class OwnTextTest {
     }
   }
 
+  /** Each phrase has 1,024 paths, which is within the clause limit of one compilation. */
+  @ParameterizedTest
+  @CsvSource({"1, 900", "20, 1"})
+  void limitsTheExpandedTermsOfAllPhrasesOfASearch(int queryCount, int wordCount) {
+    ObjectNode definition = createDefinition(List.of(), List.of("graph"), "text");
+    QueryCompiler compiler = QueryCompiler.createForSavedQuery(createSchema(definition), 0);
+    String phrase = QUERIES.get(1).formatted("hp ".repeat(10) + "x ".repeat(wordCount));
+    var query = QueryParser.parseQuery(parseJson(phrase));
+    long[] termCount = {0};
+
+    for (int i = 0; i < queryCount; i++) {
+      compiler
+          .compileQuery(query)
+          .visit(
+              new QueryVisitor() {
+                @Override
+                public void consumeTerms(Query leaf, Term... terms) {
+                  termCount[0] += terms.length;
+                }
+              });
+    }
+
+    assertThat(termCount[0]).isBetween(1L, 30_000L);
+  }
+
+  @Test
+  void answersALongSloppyPhraseWithManySynonyms() throws IOException {
+    String text = "hp ".repeat(10) + "x ".repeat(200) + "case";
+    ObjectNode definition = createDefinition(List.of(), List.of("graph"), "text");
+    try (LocalIndices indices = createIndices("long", definition, List.of(text, "hp x case"))) {
+      assertThat(listIds(runSearch(indices, QUERIES.get(1).formatted(text)))).containsExactly(text);
+    }
+  }
+
   @Test
   void answersPhrasesThatExceedTheClauseLimitOnlyTogether() throws IOException {
     String text = "ny ac ny ac ny";
@@ -578,12 +616,72 @@ class OwnTextTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"hp nyc for nyc hp", "nyc cheap york nyc cheap"})
+  void findsItsOwnTextWithASlopIfOneAlternativeRepeatsATerm(String text) throws IOException {
+    assertFindsText("flat stop", "flat stop", QUERIES.get(1).formatted(text), text);
+  }
+
+  @Test
+  void takesTheLastWordOfTheTextAsThePrefixIfASynonymExtendsPastIt() throws IOException {
+    analysisVersion = 4;
+    String filters = "flat stop flatten_graph";
+
+    assertFindsText(filters, filters, QUERIES.get(2).formatted("it york chea"), "it york cheap");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "The index lacks the gap of a stop word before a synonym, which the phrase only starts.",
+      withExceptions = AssertionError.class)
+  void findsAPhraseThatEndsInsideASynonymAfterAStopWord() throws IOException {
+    assertFindsText(
+        "stop flat", "stop flat", QUERIES.get(0).formatted("red for cell"), "red for cell phone");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Without its last word, the synonym has another one, which moves the prefix.",
+      withExceptions = AssertionError.class)
+  void findsAPrefixInsideASynonymThatEnclosesAnother() throws IOException {
+    assertFindsText(
+        "flat", "lowercase", QUERIES.get(2).formatted("hp new york cit"), "hp new york city");
+  }
+
+  private void assertFindsText(
+      String indexFilters, String searchFilters, String query, String title) throws IOException {
+    ObjectNode definition =
+        createDefinition(splitWords(indexFilters), splitWords(searchFilters), "text");
+    setFlatRules(
+        definition, "nyc, new york city, york", "hp, cell phone", "it, information technology");
+    try (LocalIndices indices = createIndices("text", definition, List.of(title))) {
+      assertThat(listIds(runSearch(indices, query))).containsExactly(title);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, flat, ny ny sofa", "5, mapped, big ny city"})
+  void findsAPhraseThatAnotherAlternativeEnclosesAtSharedPositions(
+      int version, String indexFilter, String text) throws IOException {
+    analysisVersion = version;
+    ObjectNode definition = createDefinition(List.of(indexFilter), List.of("flat"), "text");
+    setFlatRules(definition, "ny, new york, big apple city");
+    definition.withObject("/settings/analysis/filter/mapped").putArray("synonyms").add("ny, apple");
+    String title = "the " + text;
+    try (LocalIndices indices = createIndices("shared", definition, List.of(title))) {
+      for (String query : List.of(QUERIES.get(0), QUERIES.get(2))) {
+        assertThat(listIds(runSearch(indices, query.formatted(text)))).containsExactly(title);
+      }
+    }
+  }
+
   @Test
   @ExpectedToFail(
       value = "The filter gives each term of an indexed synonym a position of its own.",
       withExceptions = AssertionError.class)
-  void findsAPhraseThatEndsInsideASynonymBeforeAShingleFilter() throws IOException {
-    assertFindsPhrase("shingle", "hp phone", "hp phone case");
+  void findsAPhraseThatEndsWithASynonymBeforeAShingleFilter() throws IOException {
+    assertFindsPhrase("shingle", "cheap cover", "cheap cover couch");
   }
 
   @Test
@@ -591,10 +689,11 @@ class OwnTextTest {
       value = "The filter removes the repeated terms of a synonym with their positions.",
       withExceptions = AssertionError.class)
   void findsAPhraseWithARepeatedSynonymBeforeAUniqueFilter() throws IOException {
-    assertFindsPhrase("unique", "hp cheap", "hp cars bike hp cheap");
+    assertFindsPhrase("unique", "red phone", "hp red phone");
   }
 
   private void assertFindsPhrase(String filter, String text, String title) throws IOException {
+    analysisVersion = 4; // A later index cannot have this chain.
     ObjectNode definition =
         createDefinition(List.of("flat", filter), List.of("flat", filter), "text");
     setFlatRules(definition, "hp, cell phone", "phone case, cover");
@@ -614,13 +713,9 @@ class OwnTextTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "Lucene's fast vector highlighter needs the terms of a phrase to follow each other in the term vector.",
-      withExceptions = AssertionError.class)
   void highlightsASloppyPhraseOfIndexedSynonymsWithTermVectors() throws IOException {
     assertThat(highlightSloppyPhrase(List.of("flat"), "case case", "s0, red bike, case"))
-        .contains("<em>");
+        .isEqualTo("<em>case</em> <em>case</em>");
   }
 
   private String highlightSloppyPhrase(List<String> filters, String text, String... rules)
@@ -662,18 +757,21 @@ class OwnTextTest {
 
   /** Omits the titles that a write refuses, and those that leave no term. */
   private static List<String> selectSearchableTitles(ObjectNode definition, List<String> titles) {
-    IndexSchema schema =
-        new IndexSchemas()
-            .getSchema(
-                new IndexMetadata(
-                    new IndexUuid(1),
-                    "listings",
-                    1,
-                    0,
-                    SettingsJson.parseSettings(definition.get("settings"), "index."),
-                    Mapping.EMPTY.mergePatch(definition.get("mappings")),
-                    new TreeMap<>()));
+    IndexSchema schema = createSchema(definition);
     return titles.stream().filter(title -> isSearchable(schema, title)).toList();
+  }
+
+  private static IndexSchema createSchema(ObjectNode definition) {
+    return new IndexSchemas()
+        .getSchema(
+            new IndexMetadata(
+                new IndexUuid(1),
+                "listings",
+                1,
+                0,
+                SettingsJson.parseSettings(definition.get("settings"), "index."),
+                Mapping.EMPTY.mergePatch(definition.get("mappings")),
+                new TreeMap<>()));
   }
 
   private static boolean isSearchable(IndexSchema schema, String title) {
