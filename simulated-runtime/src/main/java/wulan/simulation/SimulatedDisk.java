@@ -5,6 +5,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -168,6 +169,11 @@ public final class SimulatedDisk {
       }
       beginChange();
       files.put(newName, files.get(name));
+    }
+
+    @Override
+    public boolean isSameFile(String name, String otherName) {
+      return Objects.equals(files.get(name), files.get(otherName));
     }
 
     @Override

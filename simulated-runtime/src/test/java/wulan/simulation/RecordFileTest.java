@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.runtime.disk.MirroredRecordFile;
 import wulan.runtime.disk.RecordFile;
 
@@ -54,10 +53,6 @@ class RecordFileTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "A replaced file with the current bytes cannot be told from a link to the current one.",
-      withExceptions = IOException.class)
   void interruptedExchangeOfEqualValuesKeepsTheReserveOfAFullDisk() throws IOException {
     SimulatedDisk disk = new SimulatedDisk();
     RecordFile<Counter> file = new RecordFile<>(disk.getRoot(), "counter", Counter.class);
@@ -67,6 +62,40 @@ class RecordFileTest {
     disk.setFull(true);
 
     file.writeRecord(new Counter(1));
+
+    assertThat(file.readRecord()).isEqualTo(new Counter(1));
+  }
+
+  @Test
+  void powerLossAtAnyStepOfEqualWritesKeepsTheReserveOfAFullDisk() throws IOException {
+    for (int run = 0; run < 600; run++) {
+      SimulatedDisk disk = new SimulatedDisk();
+      RecordFile<Counter> file = new RecordFile<>(disk.getRoot(), "counter", Counter.class);
+      writeCounter(file, 1);
+      disk.setFull(true);
+      disk.losePowerAfter(run % 60);
+      try {
+        while (true) {
+          file.writeRecord(new Counter(1));
+        }
+      } catch (SimulatedDisk.PowerLoss _) {
+        disk.losePower(new SplittableRandom(run));
+      }
+
+      assertThat(file.readRecord()).isEqualTo(new Counter(1));
+      file.writeRecord(new Counter(2));
+      assertThat(file.readRecord()).isEqualTo(new Counter(2));
+    }
+  }
+
+  @Test
+  void doesNotReuseALinkToTheCurrentFile() throws IOException {
+    SimulatedDisk disk = new SimulatedDisk();
+    RecordFile<Counter> file = new RecordFile<>(disk.getRoot(), "counter", Counter.class);
+    file.writeRecord(new Counter(1));
+    disk.getRoot().linkFile("counter", "counter.old");
+
+    file.reserveNextWrite();
 
     assertThat(file.readRecord()).isEqualTo(new Counter(1));
   }

@@ -1,7 +1,6 @@
 package wulan.runtime.disk;
 
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
 import wulan.runtime.task.BlockingExecutor;
 
@@ -22,6 +21,9 @@ public interface Disk {
    * Adds the hard link {@code newName}, which must not exist. Durable after {@link #syncDirectory}.
    */
   void linkFile(String name, String newName) throws IOException;
+
+  /** Returns whether the existing {@code name} and {@code otherName} are links to one file. */
+  boolean isSameFile(String name, String otherName) throws IOException;
 
   /**
    * Atomically and durably replaces the file {@code name} by {@code temporaryName}. The replaced
@@ -54,12 +56,8 @@ public interface Disk {
     if (names.contains(temporaryName) || !names.contains(linkName) || !names.contains(name)) {
       return;
     }
-    try (DiskFile current = openFile(name);
-        DiskFile replaced = openFile(linkName)) {
-      // Only a difference proves that the link is not one to the current file.
-      int length = Math.toIntExact(current.getSize());
-      if (length == replaced.getSize()
-          && Arrays.equals(current.readBytes(0, length), replaced.readBytes(0, length))) {
+    try {
+      if (isSameFile(name, linkName)) {
         return;
       }
     } catch (IOException _) {

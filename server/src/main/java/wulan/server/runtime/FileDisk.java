@@ -105,6 +105,11 @@ public record FileDisk(Path directory, @Nullable DiskReserve reserve, boolean du
   }
 
   @Override
+  public boolean isSameFile(String name, String otherName) throws IOException {
+    return Files.isSameFile(directory.resolve(name), directory.resolve(otherName));
+  }
+
+  @Override
   public void deleteFile(String name) throws IOException {
     Files.deleteIfExists(directory.resolve(name));
   }

@@ -21,4 +21,14 @@ class FileDiskTest {
     assertThat(disk.getUsage().freeBytes()).isZero();
     assertThat(disk.openDirectory("wal").getUsage().freeBytes()).isPositive();
   }
+
+  @Test
+  void distinguishesALinkFromAFileWithEqualBytes(@TempDir Path directory) throws IOException {
+    FileDisk disk = new FileDisk(directory);
+    Files.copy(Files.writeString(directory.resolve("marks"), "1"), directory.resolve("copy"));
+    disk.linkFile("marks", "link");
+
+    assertThat(disk.isSameFile("marks", "link")).isTrue();
+    assertThat(disk.isSameFile("marks", "copy")).isFalse();
+  }
 }
