@@ -4,8 +4,8 @@ import com.fasterxml.jackson.databind.node.TextNode;
 
 /** Bounds the lines that clients can cause in a log, and their length. Thread-safe. */
 public final class LogLimiter {
+  public static final int MAX_TEXT_LENGTH = 1_000;
   private static final int MAX_LINES_PER_SECOND = 10;
-  private static final int MAX_TEXT_LENGTH = 1_000;
 
   private long windowStartNanos;
   private int windowLineCount;

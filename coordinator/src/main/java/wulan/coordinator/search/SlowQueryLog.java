@@ -3,11 +3,7 @@ package wulan.coordinator.search;
 import static wulan.runtime.LogLimiter.quoteText;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.node.TextNode;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,13 +12,11 @@ import wulan.api.search.SearchProfile;
 import wulan.api.search.SearchResponse;
 import wulan.coordinator.search.routing.SearchTargets;
 import wulan.runtime.Callback;
-import wulan.runtime.Json;
 import wulan.runtime.LogLimiter;
 import wulan.runtime.Nanos;
 import wulan.runtime.task.Scheduler;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexSettings;
-import wulan.state.mapping.Mapping;
 import wulan.state.settings.Setting;
 import wulan.state.settings.Settings;
 
@@ -32,33 +26,6 @@ import wulan.state.settings.Settings;
  */
 final class SlowQueryLog {
   private static final Logger LOG = LoggerFactory.getLogger(SlowQueryLog.class);
-
-  private static final JsonNode MASK = TextNode.valueOf("?");
-
-  /** The keys whose values name fields. */
-  private static final Set<String> FIELD_KEYS =
-      Set.of(
-          "field",
-          "fields",
-          "default_field",
-          "path",
-          "sort",
-          "_source",
-          "includes",
-          "excludes",
-          "docvalue_fields",
-          "stored_fields");
-
-  /** The keys of objects whose own keys are names that the client has chosen. */
-  private static final Set<String> NAMING_KEYS =
-      Set.of("aggs", "aggregations", "filters", "sources", "script_fields", "suggest");
-
-  /** The keys of objects whose own keys are fields, or else paths of the client's aggregations. */
-  private static final Set<String> ORDER_KEYS = Set.of("order", "sort");
-
-  /** The keys of objects that have no fixed structure. */
-  private static final Set<String> OPAQUE_KEYS =
-      Set.of("meta", "doc", "after", "buckets_path", "params", "document", "documents");
 
   private record Threshold(Level level, String key, long defaultNanos) {
     Threshold(Level level, Setting<Long> setting) {
@@ -162,52 +129,10 @@ final class SlowQueryLog {
         .allMatch(
             target ->
                 IndexSettings.SLOW_QUERY_INCLUDE_VALUES.getValue(target.metadata().settings()))) {
-      return Objects.requireNonNullElse(source, request.body()).toString();
-    } else if (source == null) {
-      return request.body().query().getClass().getSimpleName();
+      return source == null ? request.body().toString() : LoggedSearch.formatValues(source);
     }
-    ObjectNode shape = (ObjectNode) maskValues(index.mapping(), "", source);
-    for (String key : List.of("from", "size")) {
-      if (source.path(key).isNumber()) {
-        shape.set(key, source.get(key));
-      }
-    }
-    return shape.toString();
-  }
-
-  /**
-   * Replaces each value but the names of fields by "?", a list of such values by its size, and each
-   * key that the client has chosen by a number. {@code parentKey} is the key of {@code node}.
-   */
-  private static JsonNode maskValues(Mapping mapping, String parentKey, JsonNode node) {
-    if (node.isObject()) {
-      ObjectNode masked = Json.createObject();
-      node.forEachEntry(
-          (key, value) -> {
-            if (OPAQUE_KEYS.contains(key)) {
-              masked.set(key, MASK);
-            } else if ((NAMING_KEYS.contains(parentKey)
-                    && !(key.equals("filters") && parentKey.equals("filters")))
-                || (ORDER_KEYS.contains(parentKey)
-                    && !key.startsWith("_")
-                    && mapping.getField(key) == null)) {
-              masked.set("?" + masked.size(), maskValues(mapping, "", value));
-            } else {
-              masked.set(key, maskValues(mapping, key, value));
-            }
-          });
-      return masked;
-    } else if (node.isArray()) {
-      List<JsonNode> elements =
-          node.valueStream().map(element -> maskValues(mapping, parentKey, element)).toList();
-      return elements.stream().allMatch(MASK::equals)
-          ? TextNode.valueOf(elements.size() + " values")
-          : Json.createObject().arrayNode().addAll(elements);
-    }
-    return FIELD_KEYS.contains(parentKey)
-            && mapping.getField(parentKey) == null
-            && mapping.getField(node.asText().replaceFirst("\\^[0-9.]+$", "")) != null
-        ? node
-        : MASK;
+    return source == null
+        ? request.body().query().getClass().getSimpleName()
+        : LoggedSearch.formatShape(index.mapping(), source);
   }
 }
