@@ -7,7 +7,7 @@ And updates with 256 patterns of 1,000 wildcards each blocked the write pool, wi
 
 **Fix.** `PathPatterns` keeps each pattern's progress in the parent's path, and reads only the new key. The elements of an array are not matched again, and a run of wildcards counts as one.
 A budget of steps was rejected, because the filter of a mapping must never refuse a stored document. The time is now that of the patterns times the size of the source.
-It is longer only if a pattern has a long text that nearly matches at every offset of a long key.
+A pattern that nearly matches at every offset of a long key needed [a second fix](nearly-matching-source-pattern.md).
 
 **Cost.** A key needs no string for its path or its prefixes. That was not timed.
 

@@ -19,4 +19,4 @@ Such lists in an alias removal blocked the master, in `_field_caps` the request 
 **Tests.** `WildcardLimitsApiTest` and `WildcardLimitsTest`. The deadline checks have no test that fails without them, because they change only durations.
 
 **Cost.** A longer list is a 400. That includes the copy of such a saved search by a reindex, as for the other limits of options. An ordinary search scans its index expression and its lists of fields once more; this was not measured.
-The time of an accepted list is still the product of its wildcards and the names: 10,000 alias patterns that each match all 2,000 aliases took the master 5 to 10 s, on a machine with six runnable threads for each core. Two of the largest `_msearch` requests delayed a health request by 1.9 s. That remains a known issue, with the patterns of dynamic templates.
+The time of an accepted list is still the product of its wildcards and the names: 10,000 alias patterns that each match all 2,000 aliases took the master 5 to 10 s, on a machine with six runnable threads for each core. Two of the largest `_msearch` requests delayed a health request by 1.9 s. That remains a known issue. [Dynamic templates](../api/unlimited-dynamic-templates.md) got their limit later.

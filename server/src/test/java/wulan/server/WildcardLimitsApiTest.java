@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import wulan.runtime.OptionLimits;
 
 /** Each case is {@code METHOD PATH [BODY]}, where {@code <item>} is a list and # its index. */
 class WildcardLimitsApiTest {
@@ -74,6 +74,7 @@ class WildcardLimitsApiTest {
         "POST /_msearch <{'index':'TEN'}\n{}\n>",
         "POST /_aliases {'actions':[<{'remove':{'index':'cars','alias':'TEN','must_exist':false}}>]}",
         "PUT /cars/_alias/filtered {'filter':{'bool':{'should':[<{'multi_match':{'query':'a','fields':'TEN'}}>]}}}",
+        "PUT /patterns {'mappings':{'dynamic_templates':[<{'t#':{'path_match':'TEN','mapping':{'type':'long'}}}>]}}",
         "PUT /cars/_doc/3 {'query':{'bool':{'should':[<{'multi_match':{'query':'a','fields':'TEN'}}>]}}}"
       })
   void limitsTheWildcardsOfAllListsOfARequest(String request) {
@@ -111,15 +112,31 @@ class WildcardLimitsApiTest {
         .isPositive();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Only the size of the metadata limits the patterns of dynamic templates.",
-      withExceptions = AssertionError.class)
-  void limitsTheWildcardsOfDynamicTemplates() {
-    String request =
-        "PUT /dynamic {'mappings':{'dynamic_templates':[<{'t#':{'match':'*#','mapping':{'type':'long'}}}>]}}";
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "PUT /dynamic {'mappings':{'dynamic_templates':TEMPLATES}}",
+        "PUT /cars/_mapping {'dynamic_templates':TEMPLATES}",
+        "PUT /_index_template/dynamic {'index_patterns':['other'],'template':{'mappings':{'dynamic_templates':TEMPLATES}}}"
+      })
+  void limitsTheNumberOfDynamicTemplates(String request) {
+    String templatesRequest =
+        request.replace("TEMPLATES", "[<{'t#':{'match':'a#','mapping':{'type':'long'}}}>]");
 
-    assertThat(sendRequest(request, MAX_COUNT_PER_REQUEST + 1).status()).isEqualTo(400);
+    TestCluster.Response refused = sendRequest(templatesRequest, MAX_COUNT_PER_LIST + 1);
+
+    assertThat(refused.status()).isEqualTo(400);
+    assertThat(refused.body()).contains("at most " + MAX_COUNT_PER_LIST + " templates");
+    assertThat(sendRequest(templatesRequest, MAX_COUNT_PER_LIST).status()).isEqualTo(200);
+  }
+
+  @Test
+  void limitsTheLengthOfASourcePattern() {
+    String path = "/cars/_doc/1?_source_excludes=*" + "a".repeat(OptionLimits.MAX_LENGTH - 1);
+
+    cluster.sendExpecting(200, "GET", path, null);
+    assertThat(cluster.sendRequest("GET", path + "a", null).body())
+        .contains("[_source] can have at most " + OptionLimits.MAX_LENGTH + " characters");
   }
 
   private static void assertLimit(String request, int maxItemCount, int maxWildcardCount) {

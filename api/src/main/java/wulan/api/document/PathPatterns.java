@@ -4,31 +4,36 @@ import java.util.List;
 
 /**
  * Matches the patterns of a {@link SourceFilter} against a path that grows by one key at a time.
- * Each step reads only the new key, so that a long key costs nothing for the members below it.
- * Immutable.
+ * Each pattern is a Knuth-Morris-Pratt automaton, which reads each character of the new key once.
+ * So a long key costs nothing for the members below it. Not thread-safe.
  */
 final class PathPatterns {
-  private static final int[] NO_PROGRESS = {};
+  private static final int[] NO_STATES = {};
+
+  /** The state of a pattern whose text before the first wildcard differs from the path. */
+  private static final int FAILED_STATE = -1;
 
   private final List<String> patterns;
+
+  /** The result of {@link #computeFallbacks} for each pattern, or null until it is needed. */
+  private final int[][] fallbackTables;
 
   /** The length of the path that has been read. No pattern has selected a part of it. */
   private final int readLength;
 
-  /**
-   * Two numbers for each pattern: the index of its last wildcard that the path has reached, and the
-   * offset in the path from which the text after that wildcard can start. Empty at the root.
-   */
-  private final int[] progress;
+  /** For each pattern, the index of the next character to match. Empty at the root. */
+  private final int[] states;
 
   PathPatterns(List<String> patterns) {
-    this(patterns, 0, NO_PROGRESS);
+    this(patterns, new int[patterns.size()][], 0, NO_STATES);
   }
 
-  private PathPatterns(List<String> patterns, int readLength, int[] progress) {
+  private PathPatterns(
+      List<String> patterns, int[][] fallbackTables, int readLength, int[] states) {
     this.patterns = patterns;
+    this.fallbackTables = fallbackTables;
     this.readLength = readLength;
-    this.progress = progress;
+    this.states = states;
   }
 
   /**
@@ -37,7 +42,7 @@ final class PathPatterns {
    */
   boolean selectsPath(CharSequence path) {
     for (int index = 0; index < patterns.size(); index++) {
-      if (matchPattern(index, path, NO_PROGRESS)) {
+      if (matchPattern(index, path, NO_STATES)) {
         return true;
       }
     }
@@ -49,11 +54,11 @@ final class PathPatterns {
     if (patterns.isEmpty()) {
       return this;
     }
-    int[] newProgress = new int[2 * patterns.size()];
+    int[] newStates = new int[patterns.size()];
     for (int index = 0; index < patterns.size(); index++) {
-      matchPattern(index, path, newProgress);
+      matchPattern(index, path, newStates);
     }
-    return new PathPatterns(patterns, path.length(), newProgress);
+    return new PathPatterns(patterns, fallbackTables, path.length(), newStates);
   }
 
   /** Returns whether a pattern can match a path below {@code path}. */
@@ -62,68 +67,98 @@ final class PathPatterns {
     for (String pattern : patterns) {
       int wildcardIndex = pattern.indexOf('*');
       if ((wildcardIndex >= 0 && wildcardIndex <= length)
-          ? hasText(path, 0, pattern, 0, wildcardIndex)
+          ? hasPrefix(path, pattern, wildcardIndex)
           : length == 0
-              || (pattern.startsWith(".", length) && hasText(path, 0, pattern, 0, length))) {
+              || (pattern.startsWith(".", length) && hasPrefix(path, pattern, length))) {
         return true;
       }
     }
     return false;
   }
 
-  /** Stores the pattern's progress in {@code newProgress}, unless that is empty. */
-  private boolean matchPattern(int index, CharSequence path, int[] newProgress) {
+  /** Stores the pattern's state after {@code path} in {@code newStates}, unless that is empty. */
+  private boolean matchPattern(int index, CharSequence path, int[] newStates) {
     String pattern = patterns.get(index);
-    int length = path.length();
-    int wildcardIndex = pattern.indexOf('*');
-    if (wildcardIndex < 0) {
+    int firstWildcardIndex = pattern.indexOf('*');
+    if (firstWildcardIndex < 0) {
       return pattern.length() > readLength
           && isKeyEnd(path, pattern.length())
-          && hasText(path, 0, pattern, 0, pattern.length());
+          && hasPrefix(path, pattern, pattern.length());
     }
-    int offset = wildcardIndex;
-    if (progress.length > 0 && progress[2 * index + 1] > 0) {
-      wildcardIndex = progress[2 * index];
-      offset = progress[2 * index + 1];
-    } else if (offset > length || !hasText(path, 0, pattern, 0, offset)) {
-      return false;
-    }
-    // The earliest match of each text between two wildcards leaves the most room for the rest.
-    int nextIndex = pattern.indexOf('*', wildcardIndex + 1);
-    while (nextIndex >= 0 && offset + nextIndex - wildcardIndex - 1 <= length) {
-      if (hasText(path, offset, pattern, wildcardIndex + 1, nextIndex)) {
-        offset += nextIndex - wildcardIndex - 1;
-        wildcardIndex = nextIndex;
-        nextIndex = pattern.indexOf('*', wildcardIndex + 1);
-      } else {
-        offset++;
+    int state = states.length == 0 ? skipWildcards(pattern, 0) : states[index];
+    for (int offset = readLength; offset < path.length() && state != FAILED_STATE; offset++) {
+      char character = path.charAt(offset);
+      if (state < pattern.length() && pattern.charAt(state) == character) {
+        state = skipWildcards(pattern, state + 1);
+      } else if (state < firstWildcardIndex) {
+        state = FAILED_STATE;
+      } else if (pattern.charAt(state - 1) != '*') {
+        state = advanceState(pattern, getFallbacks(index, state), state, character);
       }
-    }
-    if (newProgress.length > 0) {
-      newProgress[2 * index] = wildcardIndex;
-      newProgress[2 * index + 1] = offset;
-    }
-    int suffixLength = pattern.length() - wildcardIndex - 1;
-    for (int end = Math.max(readLength + 1, offset + suffixLength);
-        nextIndex < 0 && end <= length;
-        end++) {
-      if (isKeyEnd(path, end)
-          && hasText(path, end - suffixLength, pattern, wildcardIndex + 1, pattern.length())) {
+      if (state == pattern.length() && isKeyEnd(path, offset + 1)) {
         return true;
       }
     }
+    if (newStates.length > 0) {
+      newStates[index] = state;
+    }
     return false;
+  }
+
+  /** Returns a table that covers {@code state}. It grows on demand, as the path bounds the state. */
+  private int[] getFallbacks(int index, int state) {
+    if (fallbackTables[index] == null || fallbackTables[index].length <= state) {
+      String pattern = patterns.get(index);
+      fallbackTables[index] = computeFallbacks(pattern, Math.min(pattern.length(), 2 * state));
+    }
+    return fallbackTables[index];
+  }
+
+  /**
+   * Returns, for each state from the first wildcard to {@code maxState}, the one to try after a
+   * mismatch. That is at least the index of the preceding wildcard, because the earliest match of
+   * each text between two wildcards leaves the most room for the rest.
+   */
+  private static int[] computeFallbacks(String pattern, int maxState) {
+    int[] fallbacks = new int[maxState + 1];
+    int candidate = 0;
+    for (int state = pattern.indexOf('*') + 1; state <= maxState; state++) {
+      char previous = pattern.charAt(state - 1);
+      candidate =
+          previous == '*' ? state - 1 : advanceState(pattern, fallbacks, candidate, previous);
+      // Skipping a candidate that fails on the same character keeps each step logarithmic.
+      fallbacks[state] =
+          state < pattern.length() && pattern.charAt(state) == pattern.charAt(candidate)
+              ? fallbacks[candidate]
+              : candidate;
+    }
+    return fallbacks;
+  }
+
+  /** Returns the index after the first of {@code state} and its fallbacks that fits. */
+  private static int advanceState(String pattern, int[] fallbacks, int state, char character) {
+    while (state == pattern.length()
+        || (pattern.charAt(state) != character && pattern.charAt(state) != '*')) {
+      state = fallbacks[state];
+    }
+    return state + 1;
+  }
+
+  private static int skipWildcards(String pattern, int state) {
+    while (state < pattern.length() && pattern.charAt(state) == '*') {
+      state++;
+    }
+    return state;
   }
 
   private static boolean isKeyEnd(CharSequence path, int offset) {
     return offset == path.length() || (offset < path.length() && path.charAt(offset) == '.');
   }
 
-  /** Returns whether {@code path} has a range of {@code pattern} at {@code offset}, which fits. */
-  private static boolean hasText(
-      CharSequence path, int offset, String pattern, int startIndex, int endIndex) {
-    for (int index = startIndex; index < endIndex; index++) {
-      if (path.charAt(offset + index - startIndex) != pattern.charAt(index)) {
+  /** Returns whether both texts start with the same {@code length} characters, which must exist. */
+  private static boolean hasPrefix(CharSequence path, String pattern, int length) {
+    for (int index = 0; index < length; index++) {
+      if (path.charAt(index) != pattern.charAt(index)) {
         return false;
       }
     }

@@ -43,6 +43,13 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
                 .formatted(MAX_PATTERN_COUNT, MAX_WILDCARD_COUNT, patternCount, wildcardCount));
       }
     }
+    for (List<String> patterns : List.of(includes, excludes)) {
+      for (String pattern : patterns) {
+        if (Wildcards.isPattern(pattern)) {
+          OptionLimits.checkLength("_source", pattern.length());
+        }
+      }
+    }
     return this;
   }
 

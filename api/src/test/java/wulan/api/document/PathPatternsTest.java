@@ -6,20 +6,26 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import wulan.runtime.Wildcards;
 
 class PathPatternsTest {
   private final SplittableRandom random = new SplittableRandom(1);
 
-  @Test
-  void selectsAPathIfAPatternMatchesOneOfItsDottedPrefixes() {
+  @ParameterizedTest
+  @CsvSource({"ab.**, 7, aab., 4", "aaaaaab.*, 14, aaaaaab., 24", "aaabb*, 12, aaabb, 40"})
+  void selectsAPathIfAPatternMatchesOneOfItsDottedPrefixes(
+      String patternAlphabet, int patternLengthBound, String keyAlphabet, int keyLengthBound) {
     int selectedCount = 0;
     for (int round = 0; round < 200_000; round++) {
-      List<String> patterns = List.of(createText("ab.**", 7), createText("ab.*", 5));
+      List<String> patterns =
+          List.of(createText(patternAlphabet, patternLengthBound), createText("ab.*", 5));
       PathPatterns matcher = new PathPatterns(patterns);
       String path = "";
       for (int depth = 0; depth < 4; depth++) {
-        path += (path.isEmpty() ? "" : ".") + createText("aab.", 4);
+        path += (path.isEmpty() ? "" : ".") + createText(keyAlphabet, keyLengthBound);
         boolean expected = matchesDottedPrefix(patterns, path);
         assertThat(matcher.selectsPath(path)).as("%s, %s", patterns, path).isEqualTo(expected);
         if (expected) {
@@ -43,6 +49,21 @@ class PathPatternsTest {
 
     assertThat(parent.readCount).isLessThan(10 * parent.length());
     assertThat(member.readCount).isLessThan(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"b", "b*"})
+  void readsEachCharacterOnceForAPatternThatNearlyMatches(String ending) {
+    PathPatterns root = new PathPatterns(List.of("*" + "a.".repeat(500) + ending));
+    CountingText parent = new CountingText("a.".repeat(10_000) + "a");
+    CountingText member = new CountingText(parent.text + ".c");
+
+    PathPatterns matcher = root.enterPath(parent);
+
+    assertThat(matcher.selectsPath(member)).isFalse();
+    assertThat(matcher.selectsPath(parent.text + ".b")).isTrue();
+    assertThat(parent.readCount).isLessThan(3 * parent.length());
+    assertThat(member.readCount).isLessThan(10);
   }
 
   private static boolean matchesDottedPrefix(List<String> patterns, String path) {

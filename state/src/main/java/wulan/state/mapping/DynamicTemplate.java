@@ -13,6 +13,7 @@ import java.util.regex.PatternSyntaxException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Json;
+import wulan.runtime.WildcardLimits;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
 import wulan.runtime.regex.BoundedPattern;
@@ -71,6 +72,23 @@ public record DynamicTemplate(JsonNode conditions) {
       parsed.add(new DynamicTemplate(conditions));
     }
     return parsed;
+  }
+
+  /** Throws a 400 if {@code templates} are too costly to compare with each new field. */
+  static void checkLimits(JsonNode templates) {
+    if (templates.size() > WildcardLimits.MAX_COUNT_PER_LIST) {
+      throw WulanException.createIllegalArgument(
+          "[dynamic_templates] can have at most %d templates, but had %d"
+              .formatted(WildcardLimits.MAX_COUNT_PER_LIST, templates.size()));
+    }
+    WildcardLimits.checkTotal(
+        "dynamic_templates",
+        parseTemplates(templates).stream()
+            .flatMap(template -> PATTERN_KEYS.stream().map(template.conditions::path))
+            .map(JsonNode::asText)
+            .filter(Wildcards::isPattern)
+            .map(List::of)
+            .toList());
   }
 
   /** Returns the definition of a string that no template matches. */

@@ -72,6 +72,10 @@ final class MappingMerger {
     Mapping merged = mergePatch(patch);
     if (!OptionLimits.isAccepted()) {
       fields.values().forEach(field -> checkNewCopyTargets(merged, field));
+      JsonNode templates = merged.root().findParameter("dynamic_templates");
+      if (templates != null && !templates.equals(base.root().findParameter("dynamic_templates"))) {
+        DynamicTemplate.checkLimits(templates);
+      }
       checkNewTemplateTargets(merged);
     }
     return merged;
