@@ -13,7 +13,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.server.launcher.ClusterLauncher;
 import wulan.server.launcher.ClusterOptions;
 import wulan.server.launcher.Manifest;
@@ -66,9 +65,6 @@ class LauncherFailureTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The launcher takes the addresses of the abandoned start for the real ones.",
-      withExceptions = IOException.class)
   void startsAtTheRealPortAfterAnAbandonedStartAtAnother() throws Exception {
     options.dataNodeCount = 2;
     int realPort = options.firstHttpPort;
@@ -78,6 +74,9 @@ class LauncherFailureTest {
     manifest.killAll();
     options.firstHttpPort = TestCluster.findFreePortRange(2);
     Manifest.planCluster(options).writeManifest(options.directory);
+    options.firstHttpPort = TestCluster.findFreePortRange(2);
+    assertThatThrownBy(() -> ClusterLauncher.startCluster(options))
+        .hasMessageContaining(manifest.nodes().getFirst().http());
     options.firstHttpPort = realPort;
 
     assertThat(ClusterLauncher.startCluster(options).nodes()).hasSize(2);

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import wulan.runtime.Ids;
 import wulan.runtime.NodeId;
 import wulan.runtime.codec.FormatVersions;
@@ -47,6 +48,11 @@ public final class NodeFormat {
                     : previous.formatClusterUuid());
     file.writeRecord(current, current.formatVersion());
     return new NodeFormat(file, current, previous == null ? 0 : previous.formatVersion());
+  }
+
+  /** Returns the directory's record without counting a boot, or null if it has none. */
+  public static @Nullable BootRecord readBootRecord(Disk disk) throws IOException {
+    return openFile(disk).readRecord();
   }
 
   public BootRecord getBootRecord() {

@@ -9,7 +9,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.network.NodeAddress;
 
 /** Starts one process for each node of a {@link Manifest}. */
 public final class ClusterLauncher {
@@ -57,37 +59,56 @@ public final class ClusterLauncher {
    */
   private static void checkMasterAddresses(Manifest previous, Manifest planned, Path directory)
       throws IOException {
-    List<NodeProcess> movedMasters =
+    if (planned.nodes().stream().filter(NodeProcess::hasJoinedBefore).count() < 2) {
+      return;
+    }
+    List<MovedMaster> movedMasters =
         previous.nodes().stream()
-            .filter(node -> node.roles().contains("master") && hasMoved(node, planned))
+            .filter(node -> node.roles().contains("master"))
+            .flatMap(node -> findMove(node, planned).stream())
             .toList();
-    if (planned.nodes().stream().filter(NodeProcess::hasJoinedBefore).count() < 2
-        || movedMasters.isEmpty()
-        || 2 * movedMasters.size() < movedMasters.getFirst().countMasters()) {
+    if (movedMasters.isEmpty()
+        || 2 * movedMasters.size() < movedMasters.getFirst().node.countMasters()) {
       return;
     }
     throw new IOException(
         "the masters of "
             + directory
             + " have the transport addresses "
-            + movedMasters.stream().map(NodeProcess::transport).toList()
+            + movedMasters.stream().map(MovedMaster::transport).toList()
             + ", and wait for an operator at any other. Start them with the earlier --host, --http-port"
             + " and --masters, as in "
-            + movedMasters.getFirst().name()
+            + movedMasters.getFirst().node.name()
             + " at "
-            + movedMasters.getFirst().http()
+            + movedMasters.getFirst().formatHttpUrl()
             + ", or use an empty --dir. To move the cluster, delete "
             + Manifest.getPath(directory)
             + ", and follow \"Moving a node\" in docs/internals/control-plane.md");
   }
 
-  private static boolean hasMoved(NodeProcess previous, Manifest planned) {
-    return planned.nodes().stream()
-        .anyMatch(
-            node ->
-                node.name().equals(previous.name())
-                    && !node.transport().equals(previous.transport())
-                    && node.hasJoinedBefore());
+  /** The Raft log overrides {@code previous}, which can be from a start that never completed. */
+  private static Optional<MovedMaster> findMove(NodeProcess previous, Manifest planned) {
+    for (NodeProcess node : planned.nodes()) {
+      if (node.name().equals(previous.name())
+          && !node.transport().equals(previous.transport())
+          && node.hasJoinedBefore()) {
+        NodeAddress transport =
+            node.readVoterAddress().orElse(NodeAddress.parseAddress(previous.transport()));
+        if (!transport.toString().equals(node.transport())) {
+          return Optional.of(new MovedMaster(previous, transport));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** A master of the previous manifest, and the address that its cluster has for it. */
+  private record MovedMaster(NodeProcess node, NodeAddress transport) {
+    String formatHttpUrl() {
+      return (node.http().startsWith("https:") ? "https://" : "http://")
+          + new NodeAddress(
+              transport.host(), transport.port() - ClusterOptions.TRANSPORT_PORT_OFFSET);
+    }
   }
 
   private static void awaitJoins(List<StartedNode> startedNodes)

@@ -13,7 +13,12 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
+import wulan.consensus.MoveConsent;
 import wulan.runtime.Nanos;
+import wulan.runtime.disk.BootRecord;
+import wulan.runtime.disk.NodeFormat;
+import wulan.runtime.network.NodeAddress;
+import wulan.server.runtime.FileDisk;
 import wulan.server.security.SecurityDirectory;
 
 /** One node of a {@link Manifest}. {@code command} starts or restarts it. */
@@ -70,6 +75,18 @@ public record NodeProcess(
   /** Returns whether a process has applied a cluster state with this data directory. */
   boolean hasJoinedBefore() {
     return Files.exists(Path.of(dataDirectory, "cluster", "applied"));
+  }
+
+  /** Returns the transport address in this stopped master's Raft log, if that is readable. */
+  Optional<NodeAddress> readVoterAddress() {
+    FileDisk disk = new FileDisk(Path.of(dataDirectory));
+    try {
+      BootRecord record = NodeFormat.readBootRecord(disk);
+      return Optional.ofNullable(
+          record == null ? null : MoveConsent.readVoterAddress(disk, record.nodeId()));
+    } catch (IOException _) {
+      return Optional.empty();
+    }
   }
 
   /** Returns the number of masters of the whole cluster. */
