@@ -6,6 +6,8 @@ import java.util.Map;
 import wulan.runtime.Failure;
 import wulan.runtime.NodeId;
 import wulan.state.ClusterState;
+import wulan.state.lease.Grantor;
+import wulan.state.lease.GrantorGroup;
 import wulan.state.node.NodeInfo;
 import wulan.state.node.NodeReport;
 
@@ -22,27 +24,27 @@ final class LogSpace {
   private LogSpace() {}
 
   /**
-   * Throws a 429 if the masters without room for {@code entryBytes} are needed for a majority. A
+   * Throws a 429 if the voters without room for {@code entryBytes} are needed for a majority. A
    * minority of full disks refuses nothing.
    */
   static void checkFreeSpace(ClusterState state, Map<NodeId, NodeReport> reports, long entryBytes) {
     long requiredBytes = MIN_FREE_BYTES + STORED_BYTES_PER_ENTRY_BYTE * entryBytes;
     List<String> fullNames = new ArrayList<>();
-    int masterCount = 0;
+    List<Grantor> voters = state.grantors().listCurrentMembers(GrantorGroup.Kind.VOTERS);
     int usableCount = 0;
-    for (NodeInfo node : state.nodes().values()) {
-      if (!node.masterEligible()) {
+    for (Grantor voter : voters) {
+      NodeInfo node = voter.findNode(state);
+      if (node == null || !node.online()) {
         continue;
       }
-      masterCount++;
       NodeReport report = reports.get(node.getId());
-      if (node.online() && report != null && report.diskUsage().freeBytes() < requiredBytes) {
+      if (report != null && report.diskUsage().freeBytes() < requiredBytes) {
         fullNames.add(node.name());
-      } else if (node.online()) {
+      } else {
         usableCount++;
       }
     }
-    if (!fullNames.isEmpty() && 2 * usableCount <= masterCount) {
+    if (!fullNames.isEmpty() && 2 * usableCount <= voters.size()) {
       throw new Failure(
               429,
               "cluster_block_exception",
