@@ -7,6 +7,7 @@ import static wulan.runtime.WildcardLimits.MAX_COUNT_PER_REQUEST;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -128,6 +129,33 @@ class WildcardLimitsApiTest {
     assertThat(refused.status()).isEqualTo(400);
     assertThat(refused.body()).contains("at most " + MAX_COUNT_PER_LIST + " templates");
     assertThat(sendRequest(templatesRequest, MAX_COUNT_PER_LIST).status()).isEqualTo(200);
+  }
+
+  @Test
+  void tooCostlyFilterPathFailsAReadButNoWrite() {
+    String filter = "filter_path=<**.k#*>";
+    String document = "{" + repeatItem("'a#':1", 100_000) + "}";
+    cluster.sendExpecting(200, "PUT", "/keys", "{'mappings':{'dynamic':false}}");
+
+    TestCluster.Response write =
+        sendRequest(
+            "POST /keys/_update/1?refresh&_source=true&%s {'doc_as_upsert':true,'doc':%s}"
+                .formatted(filter, document),
+            300);
+
+    assertThat(write.status()).isEqualTo(201);
+    assertThat(write.parseJson().at("/get/_source")).hasSize(100_000);
+    for (String request : List.of("GET /keys/_doc/1?", "POST /keys/_search?", "POST /_search?")) {
+      TestCluster.Response read = sendRequest(request + filter, 300);
+      assertThat(read.status()).isEqualTo(400);
+      assertThat(read.body()).contains("[filter_path] needs over");
+    }
+    cluster.sendExpecting(201, "PUT", "/keys/_doc/2?refresh", document);
+    JsonNode page = sendRequest("POST /keys/_search?scroll=1m&size=1&" + filter, 300).parseJson();
+    String scrollId = page.path("_scroll_id").asText();
+    JsonNode nextPage =
+        sendRequest("GET /_search/scroll?scroll_id=" + scrollId + "&" + filter, 300).parseJson();
+    assertThat(nextPage.at("/hits/hits")).hasSize(1);
   }
 
   @Test

@@ -3,42 +3,98 @@ package wulan.rest.http;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.filter.FilteringGeneratorDelegate;
 import com.fasterxml.jackson.core.filter.TokenFilter;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.WildcardLimits;
 import wulan.runtime.Wildcards;
+import wulan.runtime.WulanException;
 
 /**
  * The {@code filter_path} parameter: dotted paths, in which {@code *} matches within a name, {@code
- * **} matches any depth, and a leading {@code -} excludes.
+ * **} matches any depth, and a leading {@code -} excludes. It filters one response.
  */
 public final class FilterPath {
-  /** The remaining names of a path. It is compared by identity, so a hash takes constant time. */
+  /** Filtering may take this many comparisons, plus an allowance for each key of the response. */
+  private static final long BASE_COMPARISON_COUNT = 10_000_000;
+
+  private static final int COMPARISONS_PER_KEY = 32;
+
+  /** Matching can take the product of the lengths of a name and a pattern; this much counts as 1. */
+  private static final int LENGTH_PRODUCT_PER_COMPARISON = 256;
+
+  /** A node of a trie of paths, so that plain names and common prefixes cost one lookup. */
   private static final class Segment {
-    /** Follows the last name of every path. */
-    static final Segment END = new Segment();
+    final Map<String, Segment> plainChildren = new HashMap<>();
+    final Map<String, Segment> wildcardChildren = new LinkedHashMap<>();
 
-    final String pattern;
-    final Segment next;
+    /** The child for a {@code **} that does not end its path. */
+    @Nullable Segment anyDepthChild;
 
-    private Segment() {
-      pattern = "";
-      next = this;
+    /** The total length of the keys of {@link #wildcardChildren}. */
+    long wildcardLength;
+
+    boolean isAnyDepth;
+    boolean isEnd;
+
+    /** A run of {@code **} matches what one does. */
+    void addPath(List<String> patterns) {
+      Segment segment = this;
+      for (int index = 0; index < patterns.size(); index++) {
+        if (!patterns.get(index).equals("**") || index == patterns.size() - 1) {
+          segment = segment.addChild(patterns.get(index));
+        } else if (!patterns.get(index + 1).equals("**")) {
+          segment = segment.addAnyDepthChild();
+        }
+      }
+      segment.isEnd = true;
     }
 
-    Segment(String pattern, Segment next) {
-      this.pattern = pattern;
-      this.next = next;
+    private Segment addChild(String pattern) {
+      if (!Wildcards.isPattern(pattern)) {
+        return plainChildren.computeIfAbsent(pattern, _ -> new Segment());
+      } else if (!wildcardChildren.containsKey(pattern)) {
+        wildcardLength += pattern.length();
+      }
+      return wildcardChildren.computeIfAbsent(pattern, _ -> new Segment());
+    }
+
+    private Segment addAnyDepthChild() {
+      if (anyDepthChild == null) {
+        anyDepthChild = new Segment();
+        anyDepthChild.isAnyDepth = true;
+      }
+      return anyDepthChild;
+    }
+
+    boolean isLeaf() {
+      return plainChildren.isEmpty() && wildcardChildren.isEmpty() && anyDepthChild == null;
+    }
+
+    /** Adds this segment to {@code segments}, with a {@code **} after it, which can match no name. */
+    Set<Segment> addTo(Set<Segment> segments) {
+      segments.add(this);
+      if (anyDepthChild != null) {
+        segments.add(anyDepthChild);
+      }
+      return segments;
+    }
+
+    long countComparisons(String name) {
+      return 1
+          + wildcardChildren.size()
+          + name.length() * wildcardLength / LENGTH_PRODUCT_PER_COMPARISON;
     }
   }
 
-  private final List<Segment> includes = new ArrayList<>();
-  private final List<Segment> excludes = new ArrayList<>();
+  private final Segment includes = new Segment();
+  private final Segment excludes = new Segment();
+  private long remainingComparisonCount = BASE_COMPARISON_COUNT;
 
   private FilterPath() {}
 
@@ -52,73 +108,65 @@ public final class FilterPath {
             Arrays.stream(trimmed.substring(excluded ? 1 : 0).split("(?<!\\\\)\\.", -1))
                 .map(segment -> segment.replace("\\.", "."))
                 .toList();
-        (excluded ? filter.excludes : filter.includes).add(linkSegments(segments));
+        (excluded ? filter.excludes : filter.includes).addPath(segments);
       }
     }
     return filter;
   }
 
-  /** A run of {@code **} matches what one does, so it becomes one segment. */
-  private static Segment linkSegments(List<String> patterns) {
-    Segment first = Segment.END;
-    for (String pattern : patterns.reversed()) {
-      if (!pattern.equals("**") || !first.pattern.equals("**")) {
-        first = new Segment(pattern, first);
-      }
-    }
-    return first;
-  }
-
   /** Returns whether the value at this path of names would be in the response. */
   public boolean includesPath(String... names) {
-    return !matchesPath(excludes, names) && (includes.isEmpty() || matchesPath(includes, names));
+    return !matchesPath(excludes, names) && (includes.isLeaf() || matchesPath(includes, names));
   }
 
-  /** Returns a generator that passes the selected values on to {@code target}. */
+  /**
+   * Returns a generator that passes the selected values on to {@code target}. It throws a 400 if the
+   * paths need too many comparisons.
+   */
   JsonGenerator wrapGenerator(JsonGenerator target) {
     return addFilter(addFilter(target, includes, true), excludes, false);
   }
 
-  private static JsonGenerator addFilter(
-      JsonGenerator target, List<Segment> paths, boolean keepMatches) {
-    return paths.isEmpty()
+  private JsonGenerator addFilter(JsonGenerator target, Segment root, boolean keepMatches) {
+    return root.isLeaf()
         ? target
         : new FilteringGeneratorDelegate(
             target,
-            new PathFilter(paths, keepMatches),
+            new PathFilter(root.addTo(new HashSet<>()), keepMatches),
             TokenFilter.Inclusion.INCLUDE_ALL_AND_PATH,
             true);
   }
 
-  private static boolean matchesPath(Collection<Segment> paths, String... names) {
-    Collection<Segment> remainingPaths = paths;
+  private static boolean matchesPath(Segment root, String... names) {
+    Set<Segment> segments = root.addTo(new HashSet<>());
     for (String name : names) {
-      remainingPaths = descendPaths(remainingPaths, name);
-      if (remainingPaths.contains(Segment.END)) {
+      segments = descendPaths(segments, name);
+      if (hasEnd(segments)) {
         return true;
       }
     }
     return false;
   }
 
-  /** Filters one value, to which {@code paths} are relative. */
-  private static final class PathFilter extends TokenFilter {
-    private final Collection<Segment> paths;
+  /** Filters one value, whose path has matched {@code segments}. */
+  private final class PathFilter extends TokenFilter {
+    private final Set<Segment> segments;
     private final boolean keepMatches;
 
-    PathFilter(Collection<Segment> paths, boolean keepMatches) {
-      this.paths = paths;
+    PathFilter(Set<Segment> segments, boolean keepMatches) {
+      this.segments = segments;
       this.keepMatches = keepMatches;
     }
 
     @Override
     public @Nullable TokenFilter includeProperty(String name) {
-      Set<Segment> remainingPaths = descendPaths(paths, name);
-      boolean matched = remainingPaths.contains(Segment.END);
-      if (matched || remainingPaths.isEmpty()) {
+      chargeComparisons(segments, name);
+      Set<Segment> nextSegments = descendPaths(segments, name);
+      boolean matched = hasEnd(nextSegments);
+      if (matched || nextSegments.isEmpty()) {
         return matched == keepMatches ? INCLUDE_ALL : null;
       }
-      return new PathFilter(remainingPaths, keepMatches);
+      return new PathFilter(nextSegments, keepMatches);
     }
 
     @Override
@@ -127,18 +175,43 @@ public final class FilterPath {
     }
   }
 
-  private static Set<Segment> descendPaths(Collection<Segment> paths, String name) {
-    Set<Segment> remainingPaths = new HashSet<>();
-    for (Segment path : paths) {
-      Segment rest = path;
-      if (rest.pattern.equals("**") && !rest.next.equals(Segment.END)) {
-        remainingPaths.add(rest);
-        rest = rest.next;
+  private void chargeComparisons(Set<Segment> segments, String name) {
+    remainingComparisonCount += COMPARISONS_PER_KEY + name.length();
+    for (Segment segment : segments) {
+      remainingComparisonCount -= segment.countComparisons(name);
+    }
+    if (remainingComparisonCount < 0) {
+      throw WulanException.createIllegalArgument(
+          "[filter_path] needs over %d comparisons plus about %d for each key of this response; use fewer names with a wildcard, or request fewer results"
+              .formatted(BASE_COMPARISON_COUNT, COMPARISONS_PER_KEY));
+    }
+  }
+
+  private static Set<Segment> descendPaths(Set<Segment> segments, String name) {
+    Set<Segment> nextSegments = new HashSet<>();
+    for (Segment segment : segments) {
+      if (segment.isAnyDepth) {
+        nextSegments.add(segment);
       }
-      if (Wildcards.matchesPattern(rest.pattern, name)) {
-        remainingPaths.add(rest.next);
+      Segment plainChild = segment.plainChildren.get(name);
+      if (plainChild != null) {
+        plainChild.addTo(nextSegments);
+      }
+      for (Map.Entry<String, Segment> child : segment.wildcardChildren.entrySet()) {
+        if (Wildcards.matchesPattern(child.getKey(), name)) {
+          child.getValue().addTo(nextSegments);
+        }
       }
     }
-    return remainingPaths;
+    return nextSegments;
+  }
+
+  private static boolean hasEnd(Set<Segment> segments) {
+    for (Segment segment : segments) {
+      if (segment.isEnd) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -220,9 +220,7 @@ final class HttpExchange {
 
   /** Answers an executing request with a 503, unless it has a response. Connection loop only. */
   void abortRequest(ActiveRequests.Abort abort) {
-    if (request.method().equals(HttpMethod.GET)
-        || request.method().equals(HttpMethod.HEAD)
-        || POST_READ_ROUTE.matcher(getRoutePath()).matches()) {
+    if (isRead()) {
       requireNonNull(responder)
           .accept(
               RestResponse.ofFailure(
@@ -405,9 +403,14 @@ final class HttpExchange {
       throws IOException {
     // A write or a scroll page has taken effect by now, so only another GET can be rejected.
     boolean rejectable = request.method().equals(HttpMethod.GET) && response.admittedBytes() == 0;
+    boolean filterRefusable = 
+        format.filterPath() != null
+            && isRead()
+            && !parameters.containsKey("scroll")
+            && !getRoutePath().startsWith("/_search/scroll");
     FullHttpResponse rendered =
         ResponseCompressor.compressIfAccepted(
-            request, format.renderResponse(response, allocator, server.memory().responses));
+            request, format.renderResponse(response, allocator, server.memory().responses, filterRefusable));
     addHeaders(response, rendered.headers());
     long addedBytes = rendered.content().capacity() - responseMemory.getHeldBytes();
     try {
@@ -442,6 +445,13 @@ final class HttpExchange {
                 response,
                 server.dataLoop().getNanos() - startNanos));
     return rendered;
+  }
+
+  /** Returns whether the request changes no document, though it can open or advance a scroll. */
+  private boolean isRead() {
+    return request.method().equals(HttpMethod.GET)
+        || request.method().equals(HttpMethod.HEAD)
+        || POST_READ_ROUTE.matcher(getRoutePath()).matches();
   }
 
   /** Returns whether the request has changed nothing, unlike a write or the start of a scroll. */

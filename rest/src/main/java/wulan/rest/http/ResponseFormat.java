@@ -62,14 +62,17 @@ record ResponseFormat(boolean pretty, @Nullable FilterPath filterPath) {
         filterPath == null ? null : FilterPath.parseFilter(filterPath));
   }
 
-  /** Indentation is reserved in {@code budget}. */
+  /**
+   * Indentation is reserved in {@code budget}. A filter that is too costly is a 400 if the request
+   * {@code isRepeatable}; otherwise it has taken effect, and its response is not filtered.
+   */
   FullHttpResponse renderResponse(
-      RestResponse response, ByteBufAllocator allocator, MemoryBudget budget) throws IOException {
+      RestResponse response, ByteBufAllocator allocator, MemoryBudget budget, boolean isRepeatable) throws IOException {
     return switch (response) {
       case RestResponse.RawBody(int status, String contentType, byte[] body) ->
           restrictBrowser(createResponse(status, contentType, Unpooled.wrappedBuffer(body)));
       case RestResponse.JsonBody body ->
-          createResponse(body.status(), JSON_TYPE, renderJson(body, allocator, budget));
+          createResponse(body.status(), JSON_TYPE, renderJson(body, allocator, budget, isRepeatable));
     };
   }
 
@@ -94,7 +97,7 @@ record ResponseFormat(boolean pretty, @Nullable FilterPath filterPath) {
   }
 
   private ByteBuf renderJson(
-      RestResponse.JsonBody body, ByteBufAllocator allocator, MemoryBudget budget)
+      RestResponse.JsonBody body, ByteBufAllocator allocator, MemoryBudget budget, boolean isRepeatable)
       throws IOException {
     ByteBuf json =
         writeJson(
@@ -106,17 +109,29 @@ record ResponseFormat(boolean pretty, @Nullable FilterPath filterPath) {
         && (body.failurePaths().isEmpty()
             || body.failurePaths().stream()
                 .anyMatch(path -> filterPath.includesPath(path.split("\\."))))) {
-      try (InputStream input = new ByteBufInputStream(json, true)) {
-        json =
-            writeJson(
-                allocator.ioBuffer(),
-                generator -> copyJson(input, filterPath.wrapGenerator(generator), () -> true));
-      }
+      json = filterJson(json, filterPath, isRepeatable);
       if (!json.isReadable()) {
         json.writeCharSequence("{}", UTF_8);
       }
     }
     return pretty ? indentJson(json, budget) : json;
+  }
+
+  /** Takes over {@code json}. */
+  private static ByteBuf filterJson(ByteBuf json, FilterPath filter, boolean isRepeatable)
+      throws IOException {
+    try (InputStream input = new ByteBufInputStream(json.slice(), true)) {
+      try {
+        return writeJson(
+            json.alloc().ioBuffer(),
+            generator -> copyJson(input, filter.wrapGenerator(generator), () -> true));
+      } catch (WulanException refusal) {
+        if (isRepeatable) {
+          throw refusal;
+        }
+        return json.retain();
+      }
+    }
   }
 
   /**
