@@ -14,6 +14,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opensearch.client.json.jackson.JacksonJsonpMapper;
 import org.opensearch.client.opensearch.OpenSearchClient;
 import org.opensearch.client.opensearch._types.VersionType;
@@ -63,6 +64,27 @@ class KafkaSinkRequestsTest {
     assertThat(sendBatch(1)).isEmpty();
 
     assertBatchIsApplied(1);
+  }
+
+  /** The request's timeout of 1 s stands for the default of 60 s. */
+  @Test
+  @ExpectedToFail(
+      value = "An item whose shard has no primary until the timeout is a 503, which ends the task.",
+      withExceptions = AssertionError.class)
+  void batchForAnUnavailableShardCanBeRepeated() {
+    cluster.sendExpecting(
+        200,
+        "PUT",
+        "/unassigned?wait_for_active_shards=0",
+        "{'settings':{'number_of_shards':4,'number_of_replicas':0,'routing.allocation.total_shards_per_node':1}}");
+    String batch =
+        IntStream.range(0, LISTING_COUNT)
+            .mapToObj("{\"index\":{\"_id\":\"%d\"}}\n{}\n"::formatted)
+            .collect(Collectors.joining());
+
+    JsonNode response = cluster.sendOk("POST", "/unassigned/_bulk?timeout=1s", batch);
+
+    assertThat(response.findValuesAsText("status")).isSubsetOf("201", "429");
   }
 
   @Test

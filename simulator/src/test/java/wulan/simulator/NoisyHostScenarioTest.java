@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.lease.LeaseReply;
 import wulan.lease.LeaseRequest;
 import wulan.runtime.Callback;
@@ -99,6 +100,17 @@ class NoisyHostScenarioTest {
 
     assertThat(load.getEvictionCount()).isEqualTo(NODES_PER_HOST);
     assertThat(load.takeMaxWriteMillis()).isLessThan(2100);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "For 1.5 s, a frozen host cannot be distinguished from a paused one.",
+      withExceptions = AssertionError.class)
+  void frozenHostDelaysWritesForLessThanTheFailoverTarget() {
+    startLoad(dataNodes.subList(NODES_PER_HOST, 18), 100);
+    pauseNodes(listHostNodes(0), 4000);
+
+    assertThat(load.takeMaxWriteMillis()).isLessThan(1200);
   }
 
   @Test
