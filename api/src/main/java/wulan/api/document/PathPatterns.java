@@ -68,8 +68,7 @@ final class PathPatterns {
       int wildcardIndex = pattern.indexOf('*');
       if ((wildcardIndex >= 0 && wildcardIndex <= length)
           ? hasPrefix(path, pattern, wildcardIndex)
-          : length == 0
-              || (pattern.startsWith(".", length) && hasPrefix(path, pattern, length))) {
+          : length == 0 || (pattern.startsWith(".", length) && hasPrefix(path, pattern, length))) {
         return true;
       }
     }
@@ -105,7 +104,9 @@ final class PathPatterns {
     return false;
   }
 
-  /** Returns a table that covers {@code state}. It grows on demand, as the path bounds the state. */
+  /**
+   * Returns a table that covers {@code state}. It grows on demand, as the path bounds the state.
+   */
   private int[] getFallbacks(int index, int state) {
     if (fallbackTables[index] == null || fallbackTables[index].length <= state) {
       String pattern = patterns.get(index);

@@ -12,8 +12,9 @@ import wulan.runtime.LogLimiter;
 import wulan.state.mapping.Mapping;
 
 /**
- * The JSON of a search for the slow-query log. It runs on an event loop, so it stops once it has the
- * {@link LogLimiter#MAX_TEXT_LENGTH} characters that are logged; the text after them is arbitrary.
+ * The JSON of a search for the slow-query log. It runs on an event loop, so it stops once it has
+ * the {@link LogLimiter#MAX_TEXT_LENGTH} characters that are logged; the text after them is
+ * arbitrary.
  */
 final class LoggedSearch {
   private static final JsonNode MASK = TextNode.valueOf("?");

@@ -25,7 +25,9 @@ public final class FilterPath {
 
   private static final int COMPARISONS_PER_KEY = 32;
 
-  /** Matching can take the product of the lengths of a name and a pattern; this much counts as 1. */
+  /**
+   * Matching can take the product of the lengths of a name and a pattern; this much counts as 1.
+   */
   private static final int LENGTH_PRODUCT_PER_COMPARISON = 256;
 
   /** A node of a trie of paths, so that plain names and common prefixes cost one lookup. */
@@ -76,7 +78,9 @@ public final class FilterPath {
       return plainChildren.isEmpty() && wildcardChildren.isEmpty() && anyDepthChild == null;
     }
 
-    /** Adds this segment to {@code segments}, with a {@code **} after it, which can match no name. */
+    /**
+     * Adds this segment to {@code segments}, with a {@code **} after it, which can match no name.
+     */
     Set<Segment> addTo(Set<Segment> segments) {
       segments.add(this);
       if (anyDepthChild != null) {
@@ -120,8 +124,8 @@ public final class FilterPath {
   }
 
   /**
-   * Returns a generator that passes the selected values on to {@code target}. It throws a 400 if the
-   * paths need too many comparisons.
+   * Returns a generator that passes the selected values on to {@code target}. It throws a 400 if
+   * the paths need too many comparisons.
    */
   JsonGenerator wrapGenerator(JsonGenerator target) {
     return addFilter(addFilter(target, includes, true), excludes, false);

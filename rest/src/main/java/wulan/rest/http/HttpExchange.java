@@ -403,14 +403,15 @@ final class HttpExchange {
       throws IOException {
     // A write or a scroll page has taken effect by now, so only another GET can be rejected.
     boolean rejectable = request.method().equals(HttpMethod.GET) && response.admittedBytes() == 0;
-    boolean filterRefusable = 
+    boolean filterRefusable =
         format.filterPath() != null
             && isRead()
             && !parameters.containsKey("scroll")
             && !getRoutePath().startsWith("/_search/scroll");
     FullHttpResponse rendered =
         ResponseCompressor.compressIfAccepted(
-            request, format.renderResponse(response, allocator, server.memory().responses, filterRefusable));
+            request,
+            format.renderResponse(response, allocator, server.memory().responses, filterRefusable));
     addHeaders(response, rendered.headers());
     long addedBytes = rendered.content().capacity() - responseMemory.getHeldBytes();
     try {

@@ -67,12 +67,14 @@ record ResponseFormat(boolean pretty, @Nullable FilterPath filterPath) {
    * {@code isRepeatable}; otherwise it has taken effect, and its response is not filtered.
    */
   FullHttpResponse renderResponse(
-      RestResponse response, ByteBufAllocator allocator, MemoryBudget budget, boolean isRepeatable) throws IOException {
+      RestResponse response, ByteBufAllocator allocator, MemoryBudget budget, boolean isRepeatable)
+      throws IOException {
     return switch (response) {
       case RestResponse.RawBody(int status, String contentType, byte[] body) ->
           restrictBrowser(createResponse(status, contentType, Unpooled.wrappedBuffer(body)));
       case RestResponse.JsonBody body ->
-          createResponse(body.status(), JSON_TYPE, renderJson(body, allocator, budget, isRepeatable));
+          createResponse(
+              body.status(), JSON_TYPE, renderJson(body, allocator, budget, isRepeatable));
     };
   }
 
@@ -97,7 +99,10 @@ record ResponseFormat(boolean pretty, @Nullable FilterPath filterPath) {
   }
 
   private ByteBuf renderJson(
-      RestResponse.JsonBody body, ByteBufAllocator allocator, MemoryBudget budget, boolean isRepeatable)
+      RestResponse.JsonBody body,
+      ByteBufAllocator allocator,
+      MemoryBudget budget,
+      boolean isRepeatable)
       throws IOException {
     ByteBuf json =
         writeJson(

@@ -146,7 +146,10 @@ class ResponseFormatTest {
       assertThatThrownBy(
               () ->
                   ResponseFormat.DEFAULT.renderResponse(
-                      response, UnpooledByteBufAllocator.DEFAULT, new MemoryBudgets().responses, true))
+                      response,
+                      UnpooledByteBufAllocator.DEFAULT,
+                      new MemoryBudgets().responses,
+                      true))
           .isInstanceOf(WulanException.class)
           .hasMessageContaining("http.max_response_size");
     } finally {
