@@ -106,10 +106,11 @@ class ResponseFormatTest {
     }
     List<String> restOfPath = path.subList(1, path.size());
     List<String> restOfNames = names.subList(1, names.size());
-    return path.getFirst().equals("**") && !restOfPath.isEmpty()
-        ? matchesStart(restOfPath, names) || matchesStart(path, restOfNames)
-        : Wildcards.matchesPattern(path.getFirst(), names.getFirst())
-            && matchesStart(restOfPath, restOfNames);
+    if (path.getFirst().equals("**") && !restOfPath.isEmpty()) {
+      return matchesStart(restOfPath, names) || matchesStart(path, restOfNames);
+    }
+    return Wildcards.matchesPattern(path.getFirst(), names.getFirst())
+        && matchesStart(restOfPath, restOfNames);
   }
 
   private static List<String> drawNames(SplittableRandom random, String... names) {
