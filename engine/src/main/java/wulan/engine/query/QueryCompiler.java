@@ -96,8 +96,8 @@ public final class QueryCompiler {
   }
 
   /**
-   * Sets whether the depth of a {@code simple_query_string} is limited to one that every stack can
-   * hold. Release 0.4.0 has stored deeper ones, so only a new saved search has that limit.
+   * Sets whether the depth of a {@code simple_query_string} has the lower limit of a new saved
+   * search. Release 0.4.0 has stored deeper ones.
    */
   public QueryCompiler setLimitsNesting(boolean newLimitsNesting) {
     limitsNesting = newLimitsNesting;

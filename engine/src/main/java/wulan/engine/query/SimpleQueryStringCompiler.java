@@ -20,7 +20,10 @@ import wulan.runtime.WulanException;
  */
 final class SimpleQueryStringCompiler extends SimpleQueryParser {
   /** A group of {@link QuerySyntax#checkSize} can take three levels. */
-  private static final int MAX_NESTING_DEPTH = 300;
+  private static final int MAX_SAVED_DEPTH = 300;
+
+  /** Needs under half of the stack that {@code config/node.options} sets. */
+  private static final int MAX_DEPTH = 2000;
 
   private final Compilation compilation;
   private final SimpleQueryString query;
@@ -41,22 +44,20 @@ final class SimpleQueryStringCompiler extends SimpleQueryParser {
   Query compileQuery() {
     QuerySyntax.checkSize(query.match().text());
     Query parsed = parse(query.match().text());
-    if (compilation.compiler.limitsNesting()) {
-      checkNesting(parsed, 1);
-    }
+    checkNesting(parsed, 1, compilation.compiler.limitsNesting() ? MAX_SAVED_DEPTH : MAX_DEPTH);
     return compilation.minimumShouldMatch.applyToText(parsed, options.minimumShouldMatch());
   }
 
   /** Lucene nests one more query at each change between {@code +} and {@code |}. */
-  private static void checkNesting(@Nullable Query part, int depth) {
+  private static void checkNesting(@Nullable Query part, int depth, int maxDepth) {
     if (part instanceof BooleanQuery bool) {
-      if (depth > MAX_NESTING_DEPTH) {
+      if (depth > maxDepth) {
         throw WulanException.createIllegalArgument(
             "the groups and changes of the operator of a [simple_query_string] can nest at most %d levels"
-                .formatted(MAX_NESTING_DEPTH));
+                .formatted(maxDepth));
       }
       for (BooleanClause clause : bool.clauses()) {
-        checkNesting(clause.query(), depth + 1);
+        checkNesting(clause.query(), depth + 1, maxDepth);
       }
     }
   }

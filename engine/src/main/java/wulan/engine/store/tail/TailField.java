@@ -154,7 +154,9 @@ final class TailField {
       return createPrefixView(docLimit);
     }
     if (view == null) {
+      inverting = true;
       finishDocument();
+      inverting = false;
       view = createPrefixView(docLimit);
     }
     return view;
