@@ -3,6 +3,7 @@ package wulan.server;
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -590,6 +591,64 @@ class LiveReindexTest {
     JsonNode mapping = cluster.sendOk("GET", "/" + alias + "/_mapping", null).path(alias + "-2");
     assertThat(mapping.at("/mappings/properties/size/properties/v/type").asText())
         .isEqualTo(expectedType);
+  }
+
+  /** The deletion of the first listing makes the job copy a value of another kind first. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "subfield | date | {'type':'text'} | 'on request' | '2024-03-01'",
+        "no-subfield | date | {'type':'text'} | '2024-03-01' | 'on request'",
+        "object-point | object | {'type':'geo_point'} | {'lat':-6,'lon':106} | '-6.2,106.8'",
+        "string-point | string | {'type':'geo_point'} | '-6.2,106.8' | {'lat':-6,'lon':106}",
+        "disabled | object | {'enabled':false} | {'phone':'0812'} | '0812'"
+      })
+  void keepsTheWholeDefinitionOfADynamicField(
+      String alias, String jsonType, String definition, String first, String second) {
+    String rule =
+        "{'dynamic_templates':[{'rule':{'match':'v','match_mapping_type':'%s','mapping':%s}}]}"
+            .formatted(jsonType, definition);
+    createIndices(alias, 1, "{'mappings':" + rule + "}");
+    cluster.sendExpecting(200, "PUT", "/" + alias + "/_mapping", rule);
+    cluster.sendExpecting(201, "PUT", "/" + alias + "/_doc/a", "{'v':" + first + "}");
+    cluster.sendExpecting(201, "PUT", "/" + alias + "/_doc/b", "{'v':" + second + "}");
+    cluster.sendExpecting(200, "DELETE", "/" + alias + "/_doc/a", null);
+    JsonNode expected = cluster.sendOk("GET", "/" + alias + "/_mapping", null).findValue("v");
+
+    assertThat(swapAlias(200, alias, "").path("alias_swapped").asBoolean()).isTrue();
+
+    assertThat(cluster.sendOk("GET", "/" + alias + "/_mapping", null).findValue("v"))
+        .isNotNull()
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void keepsNoDateFormatThatTheCommonRulesCannotGive() {
+    String rule = "{'dynamic_date_formats':['dd/MM/yyyy']}";
+    createIndices("late-format", 1, "{'mappings':" + rule + "}");
+    cluster.sendExpecting(
+        200, "PUT", "/late-format/_mapping", "{'dynamic_date_formats':['MM/dd/yyyy']}");
+    cluster.sendExpecting(201, "PUT", "/late-format/_doc/a", "{'v':'01/02/2024'}");
+    cluster.sendExpecting(200, "PUT", "/late-format/_mapping", rule);
+
+    swapAlias(200, "late-format", "");
+
+    assertThat(cluster.sendOk("GET", "/late-format/_mapping", null).findValuesAsText("format"))
+        .containsExactly("dd/MM/yyyy");
+  }
+
+  /** The primary parses the value by the type that it infers, before the master can replace it. */
+  @Test
+  @ExpectedToFail("a first copied value that does not fit its own inferred type is refused")
+  void copiesAMixedArrayIntoADynamicTextField() {
+    createIndices("mixed-array", 1, "{}");
+    cluster.sendExpecting(201, "PUT", "/mixed-array/_doc/a", "{'v':'red'}");
+    cluster.sendExpecting(201, "PUT", "/mixed-array/_doc/b", "{'v':[2024,'red']}");
+    cluster.sendExpecting(200, "DELETE", "/mixed-array/_doc/a", null);
+
+    assertThat(swapAlias(200, "mixed-array", "").path("alias_swapped").asBoolean()).isTrue();
   }
 
   /** The source gets the corrected rule too, but only after it has mapped the field. */

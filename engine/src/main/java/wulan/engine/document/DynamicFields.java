@@ -29,9 +29,7 @@ import wulan.state.mapping.Mapping;
  */
 final class DynamicFields {
   private static final List<DateFormat> DEFAULT_DATE_FORMATS =
-      List.of(
-          DateFormat.DEFAULT,
-          DateFormat.compilePattern("yyyy/MM/dd HH:mm:ss||yyyy/MM/dd||epoch_millis"));
+      DateFormat.DYNAMIC_PATTERNS.stream().map(DateFormat::compilePattern).toList();
 
   private final IndexSchema schema;
   private final Map<String, SchemaField> newFields = new HashMap<>();

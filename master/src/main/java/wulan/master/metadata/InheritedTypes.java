@@ -1,7 +1,10 @@
 package wulan.master.metadata;
 
+import static java.util.Comparator.comparing;
 import static java.util.Objects.requireNonNullElse;
 
+import wulan.state.mapping.DateFormat;
+import java.util.stream.Stream;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
@@ -47,18 +50,32 @@ final class InheritedTypes {
       return request;
     }
     JsonNode patch = request.patch().deepCopy();
+    List<String> pointPrefixes = new ArrayList<>();
     for (Map.Entry<String, JsonNode> entry : patch.path("properties").properties()) {
       FieldMapping field = source.getField(entry.getKey());
-      if (field != null && !field.multiField() && !field.type().isContainer()) {
+      if (field != null && !field.multiField() && canHoldScalar(field)) {
         entry.setValue(
             selectDefinition(
+                source,
                 field,
                 entry.getValue(),
                 describeInference(source.root(), field),
                 describeInference(destination.mapping().root(), field)));
+        if (getType(entry.getValue()) == FieldType.GEO_POINT) {
+          pointPrefixes.add(field.path() + ".");
+        }
       }
     }
+    // A point that was inferred as an object has brought its coordinates as fields.
+    patch
+        .path("properties")
+        .properties()
+        .removeIf(entry -> pointPrefixes.stream().anyMatch(entry.getKey()::startsWith));
     return new PutMappingRequest(request.indices(), patch, true);
+  }
+
+  private static boolean canHoldScalar(FieldMapping field) {
+    return !field.type().isContainer() || !field.getBoolean("enabled", true);
   }
 
   private static @Nullable Mapping findSourceMapping(ClusterState state, IndexMetadata index) {
@@ -73,16 +90,24 @@ final class InheritedTypes {
   }
 
   private static JsonNode selectDefinition(
-      FieldMapping field, JsonNode inferred, Inference source, Inference destination) {
+      Mapping sourceMapping,
+      FieldMapping field,
+      JsonNode inferred,
+      Inference source,
+      Inference destination) {
     FieldType inferredType = getType(inferred);
-    if (inferredType.isContainer() || definesField(inferred, field)) {
+    if (inferredType.isContainer() && field.type() != FieldType.GEO_POINT) {
       return inferred;
     }
     if (source.equals(destination)) {
-      for (JsonNode definition : destination.definitions) {
-        if (definesField(definition, field)) {
-          return definition;
-        }
+      // A client can have added a multi-field, which no inferred definition has.
+      JsonNode definition =
+          Stream.concat(Stream.of(inferred), destination.definitions.stream())
+              .filter(candidate -> definesField(candidate, field))
+              .min(comparing(candidate -> !hasSameSubfields(candidate, field, sourceMapping)))
+              .orElse(null);
+      if (definition != null) {
+        return definition;
       }
     }
     boolean truncates =
@@ -109,33 +134,52 @@ final class InheritedTypes {
                 fraction,
                 infer.apply("double", createDefinition("double")),
                 infer.apply("long", createDefinition("long")),
+                infer.apply("object", createDefinition("object")),
                 infer.apply("boolean", createDefinition("boolean")),
                 infer.apply("string", DynamicTemplate.createStringDefault())));
+    List<String> dateFormats =
+        root.findParameter("dynamic_date_formats") == null
+            ? DateFormat.DYNAMIC_PATTERNS
+            : root.getList("dynamic_date_formats");
     if (root.getBoolean("date_detection", true)) {
-      ObjectNode date = createDefinition("date");
-      String format = field.findString("format");
-      definitions.add(infer.apply("date", format == null ? date : date.put("format", format)));
+      for (String format : dateFormats) {
+        definitions.add(infer.apply("date", createDefinition("date").put("format", format)));
+      }
     }
     return new Inference(
-        fraction,
-        definitions,
-        root.getBoolean("numeric_detection", false),
-        root.getList("dynamic_date_formats"));
+        fraction, definitions, root.getBoolean("numeric_detection", false), dateFormats);
   }
 
   /** Returns whether {@code definition} gives the type and the parameters of {@code field}. */
   private static boolean definesField(JsonNode definition, FieldMapping field) {
-    if (!definition.path("type").asText().equals(field.getTypeName())) {
-      return false;
-    }
-    ObjectNode patch = Json.createObject();
-    patch.putObject("properties").set(field.path(), definition);
     try {
-      FieldMapping defined = Mapping.EMPTY.mergePatch(patch).getField(field.path());
-      return defined != null && defined.getParameters().equals(field.getParameters());
+      FieldMapping defined = compileDefinition(definition, field).getField(field.path());
+      return defined != null && describeField(defined).equals(describeField(field));
     } catch (WulanException _) {
       return false; // A template can be invalid for a kind of value that never occurs.
     }
+  }
+
+  private static boolean hasSameSubfields(JsonNode definition, FieldMapping field, Mapping source) {
+    return describeSubfields(compileDefinition(definition, field), field)
+        .equals(describeSubfields(source, field));
+  }
+
+  private static Mapping compileDefinition(JsonNode definition, FieldMapping field) {
+    ObjectNode patch = Json.createObject();
+    patch.putObject("properties").set(field.path(), definition);
+    return Mapping.EMPTY.mergePatch(patch);
+  }
+
+  private static List<List<Object>> describeSubfields(Mapping mapping, FieldMapping field) {
+    // The slash is the character after the dot.
+    return mapping.fields().subMap(field.path() + ".", field.path() + "/").values().stream()
+        .map(InheritedTypes::describeField)
+        .toList();
+  }
+
+  private static List<Object> describeField(FieldMapping field) {
+    return List.of(field.path(), field.getTypeName(), field.getParameters());
   }
 
   private static ObjectNode createDefinition(String typeName) {

@@ -20,6 +20,11 @@ public final class DateFormat {
   private static final Locale DEFAULT_LOCALE = LocaleTags.parseTag("und-u-rg-dezzzz");
 
   public static final DateFormat DEFAULT = new DateFormat(DEFAULT_PATTERN, null, null, true);
+
+  /** The default of the mapping parameter {@code dynamic_date_formats}. */
+  public static final List<String> DYNAMIC_PATTERNS =
+      List.of(DEFAULT_PATTERN, "yyyy/MM/dd HH:mm:ss||yyyy/MM/dd||epoch_millis");
+
   private static final DateFormat VERSION_2_DEFAULT =
       new DateFormat(DEFAULT_PATTERN, null, null, false);
 
