@@ -143,7 +143,7 @@ record JobStarter(JobContext context, OutcomeWaiters waiters) {
                       && !failure.hasType(JobRequest.INDEX_REPLACED)) {
                     started.onFailure(
                         new Failure(
-                                503,
+                                Failure.CONTINUING_STATUS,
                                 ShardFailures.UNKNOWN_OUTCOME,
                                 "no master has confirmed task ["
                                     + job.formatTaskId()

@@ -2,6 +2,7 @@ package wulan.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.CompletableFuture;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -192,11 +193,36 @@ class DurableJobTest {
 
     JsonNode response =
         cluster.sendExpecting(
-            503, "POST", "/short/_update_by_query?wait_for_active_shards=all&timeout=100ms", null);
+            424, "POST", "/short/_update_by_query?wait_for_active_shards=all&timeout=100ms", null);
 
     assertThat(response.at("/failures/0/reason/type").asText())
         .isEqualTo("unavailable_shards_exception");
+    assertThat(response.at("/failures/0/status").asInt()).isEqualTo(503);
     cluster.sendExpecting(200, "DELETE", "/short", null);
+  }
+
+  @Test
+  void answersAPartlyAppliedJobWithAStatusThatClientsDoNotRepeat() throws Exception {
+    cluster.sendExpecting(
+        200, "PUT", "/partial", "{'settings':{'number_of_shards':1,'number_of_replicas':0}}");
+    cluster.sendExpecting(201, "PUT", "/partial/_doc/1", "{'price':1}");
+    cluster.sendExpecting(201, "PUT", "/partial/_doc/2", "{'price':1}");
+    String path =
+        "/partial/_update_by_query?wait_for_active_shards=all&timeout=5s&scroll_size=1&requests_per_second=0.001";
+    CompletableFuture<TestCluster.Response> response =
+        CompletableFuture.supplyAsync(
+            () -> cluster.sendRequest("POST", path, "{\"script\":\"ctx._source.price++\"}"));
+    TestCluster.waitUntil(
+        () -> cluster.sendOk("GET", "/partial/_count?q=price:2", null).path("count").asInt() == 1);
+
+    cluster.sendExpecting(200, "PUT", "/partial/_settings", "{'number_of_replicas':5}");
+    JsonNode tasks = cluster.sendOk("GET", "/_tasks?actions=*update/byquery", null);
+    String task = tasks.findValue("tasks").fieldNames().next();
+    cluster.sendOk("POST", "/_update_by_query/" + task + "/_rethrottle?requests_per_second=-1", null);
+
+    assertThat(response.get().status()).as(response.get().body()).isEqualTo(424);
+    assertThat(response.get().parseJson().at("/failures/0/status").asInt()).isEqualTo(503);
+    cluster.sendExpecting(200, "DELETE", "/partial", null);
   }
 
   @Test

@@ -27,13 +27,16 @@ record JobReport(Job job, JobSummary summary, boolean human) {
       return RestResponse.ofFailure(startFailure);
     }
     ObjectNode json = renderOutcome();
-    return RestResponse.ofJson(
+    int status =
         json.path("failures")
             .valueStream()
             .mapToInt(failure -> failure.path("status").asInt())
             .max()
-            .orElse(200),
-        json);
+            .orElse(200);
+    // A client library would repeat the request, and so apply the job's script twice. The counts
+    // cannot rule that out, because they lack a batch that timed out.
+    return RestResponse.ofJson(
+        status == 429 || status > 500 ? Failure.CONTINUING_STATUS : status, json);
   }
 
   ObjectNode renderOutcome() {
