@@ -283,7 +283,10 @@ class ConfinedCredentialTest extends SecureClusterFixture {
     }
 
     JsonNode scroll = sendRequest(key, "POST", path + "?scroll=1m", "{\"sort\":\"_doc\"}").body();
-    assertThat(scroll.findValues("sort")).hasToString("[[\"a\"], [\"b\"], [\"c\"]]");
+    assertThat(scroll.findValues("sort")).isEmpty();
+    assertThat(scroll.findValuesAsText("_id")).containsExactlyInAnyOrder("a", "b", "c");
+    assertThat(sendRequest(key, "POST", path, "{\"sort\":\"_doc\"}").body().findValues("sort"))
+        .hasToString("[[\"a\"], [\"b\"], [\"c\"]]");
     JsonNode page =
         sendRequest(key, "POST", path, "{\"sort\":\"_doc\",\"search_after\":[\"b\"]}").body();
     assertThat(page.findValuesAsText("_id")).containsExactly("c");

@@ -169,6 +169,11 @@ public final class RestRequest {
     return authorizer;
   }
 
+  /** Does not mark the parameter as read. */
+  public boolean hasParameter(String name) {
+    return parameters.containsKey(name);
+  }
+
   public @Nullable String getString(String name) {
     String value = parameters.get(name);
     if (value != null) {

@@ -131,7 +131,7 @@ public final class SearchParameters {
     if (pointInTimeId != null) {
       expressions.addAll(pointInTimeId.listFilteredIndices());
     }
-    SearchBody maskedBody = TermDisclosure.replaceDocOrder(body);
+    SearchBody maskedBody = TermDisclosure.replaceDocOrder(body, request.hasParameter("scroll"));
     if (TermDisclosure.revealsUnmatchedDocuments(maskedBody)) {
       expressions.forEach(indices -> authorizer.authorizeRequest(Access.READ, indices));
       return body;

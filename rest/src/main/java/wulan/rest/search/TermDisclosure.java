@@ -36,15 +36,18 @@ final class TermDisclosure {
 
   /**
    * Returns {@code body} with {@code _id} in place of the sort key {@code _doc}. Clients select
-   * that key for any stable order, and its values are sequence numbers.
+   * that key for any stable order, and its values are sequence numbers. A scroll has a stable order
+   * without a sort, so it loses a sole ascending key, and need not compare IDs for each page.
    */
-  static SearchBody replaceDocOrder(SearchBody body) {
+  static SearchBody replaceDocOrder(SearchBody body, boolean isScroll) {
     HitsRequest hits = body.hits();
     if (hits.sort().stream().noneMatch(SortKey.Doc.class::isInstance)) {
       return body;
     }
+    boolean dropsSort = isScroll && hits.sort().size() == 1 && !hits.sort().getFirst().descending();
     List<SortKey> sort =
         hits.sort().stream()
+            .filter(_ -> !dropsSort)
             .map(
                 key ->
                     key instanceof SortKey.Doc
