@@ -114,6 +114,7 @@ public final class Node implements Closeable {
       runtime.scheduleMaintenance(NodeCredentials.RELOAD_INTERVAL, security::reloadIfChanged);
     }
     ActiveRequests activeRequests = new ActiveRequests(ReadinessHandler.PATH);
+    activeRequests.setLeaseCheck(assembly.getClusterView()::hasRecentLease);
     HttpServer httpServer =
         new HttpServer(
             assembly.getRouter(),

@@ -1,5 +1,6 @@
 package wulan.rest.http;
 
+import java.util.function.BooleanSupplier;
 import io.netty.channel.Channel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
@@ -26,6 +27,7 @@ public final class ActiveRequests {
   private volatile long requestNanos = System.nanoTime() - Units.MAX_NANOS;
   private volatile long probeNanos = requestNanos;
   private volatile boolean draining;
+  private volatile BooleanSupplier hasRecentLease = () -> true;
 
   /** {@code probePath} is the route with which load balancers check the node. */
   public ActiveRequests(String probePath) {
@@ -35,6 +37,14 @@ public final class ActiveRequests {
   /** Makes every further response close its connection. */
   public void startDraining() {
     draining = true;
+  }
+
+  /**
+   * Makes each response close its connection while {@code newHasRecentLease} is false, because a
+   * load balancer sends only new connections to another node.
+   */
+  public void setLeaseCheck(BooleanSupplier newHasRecentLease) {
+    hasRecentLease = newHasRecentLease;
   }
 
   public boolean hasConnections() {
@@ -67,8 +77,8 @@ public final class ActiveRequests {
     connections.forEach(channel -> channel.pipeline().fireUserEventTriggered(Abort.ALWAYS));
   }
 
-  boolean isDraining() {
-    return draining;
+  boolean keepsConnections() {
+    return !draining && hasRecentLease.getAsBoolean();
   }
 
   void addConnection(Channel channel) {

@@ -265,7 +265,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       ChannelHandlerContext context, HttpExchange exchange, FullHttpResponse response) {
     pacer.recordResponse(System.nanoTime());
     HttpRequest request = exchange.getRequest();
-    boolean keepAlive = HttpUtil.isKeepAlive(request) && !server.activeRequests().isDraining();
+    boolean keepAlive = HttpUtil.isKeepAlive(request) && server.activeRequests().keepsConnections();
     HttpUtil.setKeepAlive(response.headers(), request.protocolVersion(), keepAlive);
     if (response.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
       response
