@@ -73,7 +73,7 @@ public final class RevocationBarrier {
   /**
    * Takes the latest committed state.
    *
-   * @param newReplacedNodes the offline nodes at whose address another node has since joined
+   * @param newReplacedNodes the offline nodes whose port another node has since bound
    * @param knownVersion a version that any master has acknowledged, or 0
    */
   public void applyState(

@@ -310,6 +310,28 @@ class LeaseRuleScenarioTest {
     wipeNode(original);
   }
 
+  /**
+   * Rule 7. To the master, this history equals one in which the host name has moved to another
+   * machine, while the former process gives the island its majority.
+   */
+  @Test
+  void emptyNodeUnderTheHostNameOfAWitnessDoesNotReportForIt() {
+    startCluster(4, 4);
+    openClosedWitnesses();
+    SimulatedNode replaced = otherNodes.getLast();
+    fixture.isolateNodes(List.of(replica, otherNodes.getFirst()));
+    wipeNode(replaced);
+    replaced.startNode();
+
+    var write = fixture.startWrite(primary);
+    simulation.runFor(Nanos.ofSeconds(12));
+
+    assertThat(write.getResult()).isNull();
+    fixture.network.healPartitions();
+    fixture.repairs.forEach(Runnable::run);
+    assertThat(fixture.awaitSeqNo(write, TIMEOUT_NANOS)).isOne();
+  }
+
   /** The history in which release 0.3.0 returned a stale hit. The witness is replaced in time. */
   @Test
   void originalOfACopiedDirectoryRenewsNoLeaseOfAThirdNode() {

@@ -83,7 +83,7 @@ final class AcknowledgementTracker {
   /** {@code newState} was committed at {@code commitNanos}, and heartbeat replies now name it. */
   void handleCommit(ClusterState newState, long commitNanos) {
     if (newState.nodes() != state.nodes()) {
-      replacedNodes = NodeMembership.findReplacedNodes(newState);
+      replacedNodes = NodeMembership.findStoppedNodes(newState);
     }
     state = newState;
     addBounded(unpublishedCommits, new Commit(state.version(), commitNanos));

@@ -81,7 +81,7 @@ final class NodeMembership implements MasterComponent {
     this.startedAsSoleVoter = startedAsSoleVoter;
   }
 
-  /** Returns the offline nodes at whose address another node has since joined, so they are dead. */
+  /** Returns the offline nodes at whose address another node has since joined. */
   static Set<NodeId> findReplacedNodes(ClusterState state) {
     return state.nodes().values().stream()
         .collect(Collectors.groupingBy(NodeInfo::getAddress))
@@ -90,6 +90,16 @@ final class NodeMembership implements MasterComponent {
         .flatMap(nodes -> nodes.stream().filter(node -> isReplaced(node, nodes)))
         .map(NodeInfo::getId)
         .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /**
+   * Returns the replaced nodes whose process has certainly ended, because another has bound its
+   * port. A host name can instead have moved to another machine.
+   */
+  static Set<NodeId> findStoppedNodes(ClusterState state) {
+    Set<NodeId> nodeIds = findReplacedNodes(state);
+    nodeIds.removeIf(id -> !requireNonNull(state.getNode(id)).getAddress().namesOneMachine());
+    return nodeIds;
   }
 
   /**
@@ -204,15 +214,24 @@ final class NodeMembership implements MasterComponent {
       claimNanos.values().removeIf(nanos -> scheduler.getNanos() - nanos > CLAIM_RETENTION_NANOS);
       heartbeats.keySet().retainAll(state.nodes().keySet());
       for (NodeId nodeId : findReplacedNodes(state)) {
-        // A forgotten grantor counts as stopped, but one that has moved can run at its old address.
-        if (!holdsFiles(state, nodeId)
-            && !state
-                .grantors()
-                .listsOtherAddress(requireNonNull(state.getNode(nodeId)).identity())) {
+        if (!holdsFiles(state, nodeId) && !mayUseLeases(builder, nodeId)) {
           forgetNode(builder, nodeId);
         }
       }
     }
+  }
+
+  /**
+   * Returns whether a process of a replaced node can still grant or hold a lease, at a former
+   * address or on the former machine of its host name. A forgotten node counts as stopped.
+   */
+  private boolean mayUseLeases(StateBuilder builder, NodeId nodeId) {
+    ClusterState state = builder.getState();
+    NodeInfo node = requireNonNull(state.getNode(nodeId));
+    return state.grantors().listsOtherAddress(node.identity())
+        || (!node.getAddress().namesOneMachine()
+            && node.cleanShutdown() == null
+            && (state.grantors().listsNode(nodeId) || mayHoldLease(builder.getBaseState(), node)));
   }
 
   /**

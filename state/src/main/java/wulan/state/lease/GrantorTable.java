@@ -1,5 +1,6 @@
 package wulan.state.lease;
 
+import wulan.runtime.NodeId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.NodeIdentity;
@@ -35,6 +36,12 @@ public record GrantorTable(List<GrantorGroup> groups, long legacyEndVersion) {
   public List<Grantor> listCurrentMembers(GrantorGroup.Kind kind) {
     GrantorGroup group = findCurrentGroup(kind);
     return group == null ? List.of() : group.members();
+  }
+
+  public boolean listsNode(NodeId nodeId) {
+    return groups.stream()
+        .flatMap(group -> group.members().stream())
+        .anyMatch(member -> member.id().equals(nodeId));
   }
 
   /** Returns whether a group lists the node ID of {@code process} at another address. */

@@ -1,0 +1,15 @@
+# A replacement under a host name counted as proof of a stop
+
+**Found by** an independent tester. Three of four data nodes were cut off, and kept their leases. The host name of one was pointed to a new machine with an empty directory.
+A write was then acknowledged, while the cut-off nodes returned the sold listing until the partition ended. Release 0.4.0 has it too.
+
+**Cause.** The master counted a node as stopped once another had joined at its address. That holds for a bound IP address and port, but a host name can move.
+
+**Fix.** Such a join is proof only for an IP address or `localhost`. A replaced node with a host name counts like any offline node, and is forgotten only once no group lists it and its offline mark is acknowledged.
+
+**Still open.** The new machine starts from a *copy* of the running node's directory, or an IP address itself moves. The former sends the same messages as a restarted pod that keeps its volume and gets a new IP address.
+Treating each such restart as a move would make every crash of most nodes wait for `confirm-stopped`, which P5 forbids. A fix needs an identity of the disk that a copy lacks, in the join and the cluster state, and was not tried.
+
+**Cost.** If so many lease witnesses fail at once that writes stall, an empty replacement under a host name no longer ends the stall. `confirm-stopped` does.
+
+**Test.** `LeaseRuleScenarioTest.emptyNodeUnderTheHostNameOfAWitnessDoesNotReportForIt`. The simulator's addresses are host names, so all of its replaced disks now take this path.
