@@ -111,3 +111,8 @@ The probes now begin once no write is in flight. A leak still fails that wait, a
 Seeds 36,001 to at least 87,634 ran on e899f91d for the first time, and three failed: this one, and 59469 and 87634, in which a corrupt copy could not be replaced under an idle primary. Both of those pass with that fix alone.
 
 Seeds 1 to 100,000 pass on bbc1474d, whose node and simulator code is that of release 0.4.0: 7.6 billion events in 2,007 s.
+
+## Seed 9134: the last write had an unknown outcome
+
+On 9ebff40b, a document of the jobs' index seemed to have version 6 after at least 7 writes. It had version 8. The check reads the last version from one more write, and the first attempt of that write failed on its connection.
+The retry met the simulator's tiny request table, and got the unknown outcome that the guarantees allow. The check now writes once more in that case.

@@ -173,6 +173,11 @@ final class CheckedCluster {
       jobs.writeAllDocuments();
       waitUntilAnswered();
     }
+    // The first use of a connection that a fault has broken can leave the outcome unknown.
+    if (jobs.isCheckable() && !jobs.knowsLastVersions()) {
+      jobs.writeAllDocuments();
+      waitUntilAnswered();
+    }
     // The last writes can remove the last intact copy of a shard.
     if (jobs.isCheckable()) {
       jobs.checkOutcomes();

@@ -42,6 +42,10 @@ public final class VersionLedger {
     return acknowledgedVersion;
   }
 
+  public boolean isLastWriteAcknowledged() {
+    return writes.isEmpty() || writes.getLast().version != 0;
+  }
+
   public Write startWrite(boolean deletes) {
     writes.add(new Write(deletes, acknowledgedVersion + 1));
     return writes.getLast();

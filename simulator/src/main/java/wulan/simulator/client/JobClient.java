@@ -187,6 +187,11 @@ public final class JobClient {
     }
   }
 
+  /** Returns false if {@link #writeAllDocuments} has not shown the last version of a document. */
+  public boolean knowsLastVersions() {
+    return ledgers.values().stream().allMatch(VersionLedger::isLastWriteAcknowledged);
+  }
+
   /**
    * Checks every response so far and the outcome of every job, after {@link #writeAllDocuments}.
    */
