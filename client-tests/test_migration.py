@@ -208,6 +208,26 @@ def test_later_feed_gets_an_index_that_accepts_its_versions() -> None:
     assert CLIENT.count(index="migration-feed")["count"] == 3
 
 
+def test_filtered_source_keeps_its_mapping_and_is_not_repaired() -> None:
+    mapping = {
+        "_meta": {"owner": "listings"},
+        "_routing": {"required": True},
+        "_source": {"excludes": ["phone"]},
+        "properties": {"phone": {"type": "keyword"}},
+    }
+    CLIENT.indices.create(index="migration-hidden", body={"mappings": mapping})
+    CLIENT.index(index="migration-hidden", id=1, routing="shop", body={"phone": "0812"})
+    source = f"{URL}/migration-hidden"
+
+    assert run_step(1, source, "migration-feed")[0] == 0
+
+    assert CLIENT.indices.get_mapping(index="migration-feed") == {
+        "migration-feed-1": {"mappings": mapping}
+    }
+    assert run_step(4, source, "migration-feed") == (2, [])
+    assert run_step(4, source, "migration-feed", "--ignore-hidden", repairs=False) == (1, ['"1"'])
+
+
 @contextmanager
 def start_source_proxy(get_status: Callable[[str], int]) -> Iterator[str]:
     """Yields a URL of the source whose responses have the status `get_status(path)`."""

@@ -132,6 +132,17 @@ def fetch_refresh_interval_seconds(index_url: str) -> float:
     return max(intervals, default=0)
 
 
+def check_whole_sources(index_url: str) -> None:
+    """Raises `FatalError` if the `_source` of an index hides values, which a copy then lacks."""
+    for name, index in send_request(index_url, "/{index}/_mapping", method="GET").items():
+        source_filter = index["mappings"].get("_source", {})
+        if source_filter.get("includes") or source_filter.get("excludes"):
+            raise FatalError(
+                f"the mapping of {name} hides values from _source, which can be neither copied nor"
+                " compared; write each listing whole from its origin, and pass --ignore-hidden"
+            )
+
+
 def refresh_index(index_url: str) -> None:
     """Returns when a scroll sees every earlier write."""
     try:
@@ -275,10 +286,16 @@ def main() -> int:
     parser.add_argument(
         "--slice", type=parse_slice, metavar="ID/COUNT", help="checks one of COUNT parts, from 0"
     )
-    parser.add_argument(
+    modes = parser.add_mutually_exclusive_group()
+    modes.add_argument(
         "--repair",
         action="store_true",
         help="writes or deletes each differing destination document, unless its version is higher",
+    )
+    modes.add_argument(
+        "--ignore-hidden",
+        action="store_true",
+        help="compares the visible values of a source whose mapping hides others from _source",
     )
     parser.add_argument(
         "--keep-versions",
@@ -298,6 +315,8 @@ def main() -> int:
         index_urls[0], index_urls[1], arguments.repair, arguments.keep_versions, arguments.overwrite
     )
     try:
+        if not arguments.ignore_hidden:
+            call_with_retries(partial(check_whole_sources, arguments.source_url))
         for index_url in index_urls:
             call_with_retries(partial(refresh_index, index_url))
             # A failed request of a scroll can have consumed a page, so the scroll starts again.

@@ -15,8 +15,9 @@ import org.jspecify.annotations.Nullable;
 public record Failure(
     int status, String type, String reason, Map<String, String> details, @Nullable Failure cause) {
   /**
-   * The status of a request whose work continues without its client, or has partly applied. HTTP libraries repeat a 408, a
-   * 429 and a 5xx, and OpenSearch's clients read a 409 as the result of a job.
+   * The status of a request whose work continues without its client, or has partly applied. HTTP
+   * libraries repeat a 408, a 429 and a 5xx, and OpenSearch's clients read a 409 as the result of a
+   * job.
    */
   public static final int CONTINUING_STATUS = 424;
 

@@ -2,7 +2,6 @@ package wulan.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.CompletableFuture;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -10,6 +9,7 @@ import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -218,7 +218,8 @@ class DurableJobTest {
     cluster.sendExpecting(200, "PUT", "/partial/_settings", "{'number_of_replicas':5}");
     JsonNode tasks = cluster.sendOk("GET", "/_tasks?actions=*update/byquery", null);
     String task = tasks.findValue("tasks").fieldNames().next();
-    cluster.sendOk("POST", "/_update_by_query/" + task + "/_rethrottle?requests_per_second=-1", null);
+    cluster.sendOk(
+        "POST", "/_update_by_query/" + task + "/_rethrottle?requests_per_second=-1", null);
 
     assertThat(response.get().status()).as(response.get().body()).isEqualTo(424);
     assertThat(response.get().parseJson().at("/failures/0/status").asInt()).isEqualTo(503);

@@ -1,11 +1,11 @@
 package wulan.rest.http;
 
-import java.util.function.BooleanSupplier;
 import io.netty.channel.Channel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 import wulan.runtime.Units;
 
 /**

@@ -1,8 +1,8 @@
 package wulan.state.lease;
 
-import wulan.runtime.NodeId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 
 /**
