@@ -2,6 +2,8 @@ package wulan.engine.analysis;
 
 import java.io.IOException;
 import java.io.Reader;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.Analyzer.TokenStreamComponents;
@@ -13,12 +15,26 @@ import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
  * Reuses an analyzer's components on each thread, until they have analyzed a long text. Their
  * buffers never shrink, so each thread would otherwise keep several copies of its longest text.
  */
-final class ComponentReuse extends Analyzer.ReuseStrategy {
+public final class ComponentReuse extends Analyzer.ReuseStrategy {
   static final ComponentReuse INSTANCE = new ComponentReuse();
 
   private static final int MAX_RETAINED_LENGTH = 8 << 10;
 
+  /** The analyzers whose components {@link #runWithSameComponents} drops when its task ends. */
+  private static final ScopedValue<List<Analyzer>> DEFERRED_ANALYZERS = ScopedValue.newInstance();
+
   private ComponentReuse() {}
+
+  /** Runs {@code task}, during which an analyzer returns the same token stream for every text. */
+  public static <T, X extends Throwable> T runWithSameComponents(ScopedValue.CallableOp<T, X> task)
+      throws X {
+    List<Analyzer> analyzers = new ArrayList<>(0);
+    try {
+      return ScopedValue.where(DEFERRED_ANALYZERS, analyzers).call(task);
+    } finally {
+      analyzers.forEach(analyzer -> INSTANCE.setStoredValue(analyzer, null));
+    }
+  }
 
   /** Returns the components of {@code analyzer}, whose strategy must be {@link #INSTANCE}. */
   static TokenStreamComponents createComponents(
@@ -66,7 +82,11 @@ final class ComponentReuse extends Analyzer.ReuseStrategy {
     @Override
     public void close() throws IOException {
       if (Math.max(characterCount, term.buffer().length) > MAX_RETAINED_LENGTH) {
-        INSTANCE.setStoredValue(analyzer, null);
+        if (!DEFERRED_ANALYZERS.isBound()) {
+          INSTANCE.setStoredValue(analyzer, null);
+        } else if (!DEFERRED_ANALYZERS.get().contains(analyzer)) {
+          DEFERRED_ANALYZERS.get().add(analyzer);
+        }
       }
       super.close();
     }

@@ -23,6 +23,7 @@ import org.apache.lucene.search.uhighlight.PassageScorer;
 import org.apache.lucene.search.uhighlight.UnifiedHighlighter;
 import org.jspecify.annotations.Nullable;
 import wulan.api.query.Highlight;
+import wulan.engine.analysis.ComponentReuse;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.SchemaField;
 import wulan.engine.index.Cancellation;
@@ -30,6 +31,7 @@ import wulan.engine.query.CombinedScoreQuery;
 import wulan.engine.query.PhrasePrefixQuery;
 import wulan.engine.query.QueryCompiler;
 import wulan.engine.query.RankFeatureQuery;
+import wulan.engine.query.RepeatingPhraseQuery;
 import wulan.runtime.memory.TaskMemory;
 import wulan.state.mapping.FieldType;
 
@@ -80,7 +82,8 @@ final class FieldHighlighting extends UnifiedHighlighter {
       return List.of();
     }
     try {
-      List<Passage> passages = TaskMemory.runTask(() -> selectPassages(content));
+      // Lucene requires one token stream for all values.
+      List<Passage> passages = TaskMemory.runTask(() -> ComponentReuse.runWithSameComponents(() -> selectPassages(content)));
       return passages.isEmpty()
           ? formatter.formatLeadingText(content)
           : formatter.formatPassages(passages, content);
@@ -165,6 +168,7 @@ final class FieldHighlighting extends UnifiedHighlighter {
   static @Nullable Query unwrapQuery(Query query) {
     return switch (query) {
       case PhrasePrefixQuery phrase -> phrase.toSpanQuery();
+      case RepeatingPhraseQuery phrase -> phrase.getQuery();
       case CombinedScoreQuery functionScore -> functionScore.getQuery();
       case FunctionScoreQuery functionScore -> functionScore.getWrappedQuery();
       case ToParentBlockJoinQuery nested -> nested.getChildQuery();

@@ -38,6 +38,7 @@ import wulan.engine.percolate.Requirements.Range;
 import wulan.engine.query.CombinedScoreQuery;
 import wulan.engine.query.CrossFieldTermQuery;
 import wulan.engine.query.NestedQuery;
+import wulan.engine.query.RepeatingPhraseQuery;
 import wulan.engine.query.TermUnionQuery;
 import wulan.state.mapping.FieldType;
 
@@ -69,6 +70,7 @@ record RequirementExtractor(IndexSchema schema, boolean readsClock) {
               Arrays.stream(phrase.getTermArrays())
                   .map(terms -> requireAnyTerm(Arrays.asList(terms)))
                   .toList());
+      case RepeatingPhraseQuery phrase -> extractRequirements(phrase.getQuery());
       // A field that is searched through its doc values has no postings.
       case TermInSetQuery termSet
           when termSet.getRewriteMethod() != MultiTermQuery.DOC_VALUES_REWRITE

@@ -97,13 +97,13 @@ final class Phrases {
     }
     PhraseQuery.Builder phrase = new PhraseQuery.Builder().setSlop(slop);
     termsByPosition.forEach((position, terms) -> phrase.add(terms.getFirst(), position));
-    return phrase.build();
+    return RepeatingPhraseQuery.wrapPhrase(phrase.build(), termsByPosition, slop);
   }
 
   static Query createMultiPhraseQuery(NavigableMap<Integer, List<Term>> termsByPosition, int slop) {
     MultiPhraseQuery.Builder phrase = new MultiPhraseQuery.Builder().setSlop(slop);
     termsByPosition.forEach((position, terms) -> phrase.add(terms.toArray(Term[]::new), position));
-    return phrase.build();
+    return RepeatingPhraseQuery.wrapPhrase(phrase.build(), termsByPosition, slop);
   }
 
   /** Builds the query for {@link TokenGraph#listSections}. */
