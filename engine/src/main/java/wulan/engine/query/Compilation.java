@@ -75,6 +75,9 @@ final class Compilation {
   /** A pattern can take milliseconds to compile. */
   private static final int STEPS_PER_CLAUSE = 256;
 
+  /** More than two query strings of the maximum length can have. */
+  private static final int MAX_UNMAPPED_TERM_COUNT = 32_768;
+
   private static final String PREFIX_FIELD_SUFFIX = "._index_prefix";
 
   static final Query MATCH_ALL = MatchAllDocsQuery.INSTANCE;
@@ -96,6 +99,7 @@ final class Compilation {
   private final @Nullable String outermostPath;
   private @Nullable String nestedPath;
   private int leafCount;
+  private int unmappedTermCount;
 
   /** Set by a clause whose matches or scores are not proportional to an outer boost. */
   boolean movesBoostsInside;
@@ -131,6 +135,7 @@ final class Compilation {
       return compiled;
     }
     expandsPhrases = false;
+    unmappedTermCount = 0;
     leafCount = 0;
     innerHitsQueries.clear();
     percolateQueries.clear();
@@ -156,13 +161,27 @@ final class Compilation {
 
   /** Counts one leaf query against the clause limit. */
   void countLeaf() {
+    TaskMemory.checkHeap(); // The pattern of an exists leaf can name every field.
     if (++leafCount > compiler.getMaxLeafCount()) {
       throw new IndexSearcher.TooManyClauses();
     }
   }
 
+  /**
+   * Counts a term of a {@code simple_query_string} on no mapped field, for which Lucene's parser
+   * builds boolean queries. Only a new saved search has a limit, as for its nesting.
+   */
+  void countUnmappedTerm() {
+    if (compiler.limitsNesting() && ++unmappedTermCount > MAX_UNMAPPED_TERM_COUNT) {
+      throw WulanException.createIllegalArgument(
+          "the [simple_query_string] clauses of a saved search can have at most %d terms on no mapped field"
+              .formatted(MAX_UNMAPPED_TERM_COUNT));
+    }
+  }
+
   Query compileQuery(wulan.api.query.Query query) {
     cancellation.countSteps(STEPS_PER_CLAUSE);
+    TaskMemory.checkHeap(); // Only a search has a cancellation.
     return switch (query) {
       case MatchAll _ -> MATCH_ALL;
       case MatchNone _ -> MATCH_NONE;

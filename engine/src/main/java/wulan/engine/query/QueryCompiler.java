@@ -230,7 +230,7 @@ public final class QueryCompiler {
   /** Describes a part of a valid query that analysis versions before 3 read differently, if any. */
   public @Nullable String findVersion3Syntax(wulan.api.query.Query query) {
     Compilation compilation = new Compilation(this, null);
-    compilation.compileQuery(query);
+    TaskMemory.runStep(() -> compilation.compileQuery(query));
     return compilation.version3Syntax;
   }
 

@@ -108,7 +108,11 @@ final class SimpleQueryStringCompiler extends SimpleQueryParser {
    * A text without terms is no clause, but a text on no mapped field is one that can be negated.
    */
   private @Nullable Query matchNoneIfUnmapped(@Nullable Query clause) {
-    return fields.isEmpty() ? Compilation.MATCH_NONE : clause;
+    if (!fields.isEmpty()) {
+      return clause;
+    }
+    compilation.countUnmappedTerm();
+    return Compilation.MATCH_NONE;
   }
 
   private static int parseFlags(String names) {

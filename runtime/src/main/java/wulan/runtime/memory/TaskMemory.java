@@ -52,6 +52,13 @@ public final class TaskMemory {
     return CURRENT.isBound() ? CURRENT.get().reservation.getHeldBytes() : 0;
   }
 
+  /** Lets {@link HeapGuard} stop the current task, for work that reserves nothing. */
+  public static void checkHeap() {
+    if (CURRENT.isBound()) {
+      CURRENT.get().guard.checkTask();
+    }
+  }
+
   /** Counts {@code byteCount} before it is allocated, or throws a 429. A negative one releases. */
   public static void reserveBytes(long byteCount) {
     if (CURRENT.isBound()) {
