@@ -21,6 +21,7 @@ import wulan.engine.store.ShardSnapshot;
 import wulan.engineapi.search.NodeSearcher.Shard;
 import wulan.engineapi.search.ShardSearchRequest;
 import wulan.runtime.Json;
+import wulan.runtime.WulanException;
 
 /** Fetches the hits of one search in one index. Not thread-safe. */
 final class IndexFetch {
@@ -28,6 +29,9 @@ final class IndexFetch {
   interface Explainer {
     Explanation explainDocument(IndexSearcher searcher, int doc, float score) throws IOException;
   }
+
+  /** Each level takes two of the 1,000 levels of a response's JSON, which also encloses the hit. */
+  private static final int MAX_EXPLANATION_DEPTH = 480;
 
   private final ShardSearchRequest job;
   private final IndexSchema schema;
@@ -146,11 +150,20 @@ final class IndexFetch {
   }
 
   static void writeExplanation(Explanation explanation, ObjectNode json) {
+    writeExplanation(explanation, json, 1);
+  }
+
+  private static void writeExplanation(Explanation explanation, ObjectNode json, int depth) {
+    if (depth > MAX_EXPLANATION_DEPTH) {
+      throw WulanException.createIllegalArgument(
+          "the explanation of a hit can nest at most %d levels; remove [explain], or nest the query less deeply"
+              .formatted(MAX_EXPLANATION_DEPTH));
+    }
     json.put("value", explanation.getValue().floatValue())
         .put("description", explanation.getDescription());
     ArrayNode details = json.putArray("details");
     for (Explanation detail : explanation.getDetails()) {
-      writeExplanation(detail, details.addObject());
+      writeExplanation(detail, details.addObject(), depth + 1);
     }
   }
 }
