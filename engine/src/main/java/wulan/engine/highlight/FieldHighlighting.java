@@ -83,7 +83,9 @@ final class FieldHighlighting extends UnifiedHighlighter {
     }
     try {
       // Lucene requires one token stream for all values.
-      List<Passage> passages = TaskMemory.runTask(() -> ComponentReuse.runWithSameComponents(() -> selectPassages(content)));
+      List<Passage> passages =
+          TaskMemory.runTask(
+              () -> ComponentReuse.runWithSameComponents(() -> selectPassages(content)));
       return passages.isEmpty()
           ? formatter.formatLeadingText(content)
           : formatter.formatPassages(passages, content);

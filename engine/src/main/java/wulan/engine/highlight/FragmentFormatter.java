@@ -2,7 +2,6 @@ package wulan.engine.highlight;
 
 import java.text.BreakIterator;
 import java.util.List;
-import org.apache.lucene.search.highlight.SimpleHTMLEncoder;
 import org.apache.lucene.search.uhighlight.Passage;
 import wulan.api.query.Highlight;
 import wulan.runtime.LocaleTags;
@@ -62,6 +61,6 @@ final class FragmentFormatter {
   }
 
   private String encodeText(String text) {
-    return options.encodesHtml() ? SimpleHTMLEncoder.htmlEncode(text) : text;
+    return new FragmentEncoder(options).encodeText(text);
   }
 }

@@ -20,6 +20,7 @@ import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
 import wulan.runtime.memory.MemoryBudgets;
 import wulan.runtime.memory.ResponseBudget;
+import wulan.runtime.memory.TaskMemory;
 import wulan.runtime.regex.StepBudget;
 import wulan.state.index.IndexSettings;
 
@@ -116,7 +117,9 @@ public final class Highlighter {
       StepBudget.Origin origin =
           repeatsIndexing ? fieldOrigin : schema.getAnalyzers().getStoredTextOrigin();
       Supplier<List<String>> task =
-          () -> StepBudget.runInStoredScope(origin, () -> fragmentFinder.apply(values));
+          () ->
+              TaskMemory.runTask(
+                  () -> StepBudget.runInStoredScope(origin, () -> fragmentFinder.apply(values)));
       try {
         return task.get();
       } catch (WulanException failure) {

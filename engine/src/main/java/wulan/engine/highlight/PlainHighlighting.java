@@ -10,13 +10,11 @@ import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.search.Query;
-import org.apache.lucene.search.highlight.DefaultEncoder;
 import org.apache.lucene.search.highlight.Fragmenter;
 import org.apache.lucene.search.highlight.InvalidTokenOffsetsException;
 import org.apache.lucene.search.highlight.NullFragmenter;
 import org.apache.lucene.search.highlight.QueryScorer;
 import org.apache.lucene.search.highlight.SimpleFragmenter;
-import org.apache.lucene.search.highlight.SimpleHTMLEncoder;
 import org.apache.lucene.search.highlight.SimpleHTMLFormatter;
 import org.apache.lucene.search.highlight.SimpleSpanFragmenter;
 import org.apache.lucene.search.highlight.TextFragment;
@@ -61,7 +59,7 @@ final class PlainHighlighting {
               }
               return formatter.highlightTerm(text, group);
             },
-            options.encodesHtml() ? new SimpleHTMLEncoder() : new DefaultEncoder(),
+            new FragmentEncoder(options),
             scorer);
     highlighter.setMaxDocCharsToAnalyze(Integer.MAX_VALUE);
   }
@@ -131,9 +129,7 @@ final class PlainHighlighting {
       tokens.end();
     }
     String text = value.substring(0, end);
-    return end == 0
-        ? List.of()
-        : List.of(options.encodesHtml() ? SimpleHTMLEncoder.htmlEncode(text) : text);
+    return end == 0 ? List.of() : List.of(new FragmentEncoder(options).encodeText(text));
   }
 
   private static final class TermExtractor extends WeightedSpanTermExtractor {

@@ -26,9 +26,7 @@ import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryVisitor;
 import org.apache.lucene.search.TermQuery;
-import org.apache.lucene.search.highlight.DefaultEncoder;
 import org.apache.lucene.search.highlight.Encoder;
-import org.apache.lucene.search.highlight.SimpleHTMLEncoder;
 import org.apache.lucene.search.vectorhighlight.BoundaryScanner;
 import org.apache.lucene.search.vectorhighlight.BreakIteratorBoundaryScanner;
 import org.apache.lucene.search.vectorhighlight.FieldFragList;
@@ -46,7 +44,6 @@ import wulan.api.query.Highlight;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.SchemaField;
 import wulan.runtime.LocaleTags;
-import wulan.runtime.memory.TaskMemory;
 
 /**
  * Highlights one field with Lucene's fast vector highlighter, on term vectors built from the
@@ -84,10 +81,6 @@ final class VectorHighlighting extends SimpleFragmentsBuilder {
   }
 
   List<String> findFragments(List<String> newValues) {
-    return TaskMemory.runTask(() -> buildFragments(newValues));
-  }
-
-  private List<String> buildFragments(List<String> newValues) {
     // Lucene's fragment builder assigns a match in an empty value to the next value, and fails.
     values = newValues.stream().filter(value -> !value.isEmpty()).toList();
     try {
@@ -122,7 +115,7 @@ final class VectorHighlighting extends SimpleFragmentsBuilder {
               wholeValues ? Integer.MAX_VALUE : options.fragmentCount(),
               preTags,
               postTags,
-              options.encodesHtml() ? new SimpleHTMLEncoder() : new DefaultEncoder()));
+              new FragmentEncoder(options)));
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

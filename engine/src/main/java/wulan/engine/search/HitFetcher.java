@@ -36,8 +36,10 @@ import wulan.engine.store.ShardSnapshot;
 import wulan.engineapi.source.ValueSelector;
 import wulan.engineapi.store.Operation;
 import wulan.runtime.Json;
+import wulan.runtime.Limit;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
+import wulan.runtime.memory.MemoryBudget;
 import wulan.runtime.memory.MemoryBudgets;
 import wulan.runtime.memory.ResponseBudget;
 import wulan.state.mapping.FieldMapping;
@@ -48,6 +50,9 @@ public final class HitFetcher {
 
   private static final Set<String> META_FIELDS =
       Set.of(MetaFields.ID, MetaFields.SEQ_NO, MetaFields.VERSION, "_index");
+
+  /** The bytes that the parser's and the highlighter's copies take for each byte of a source. */
+  private static final int PARSING_FACTOR = 12;
 
   private final String indexName;
   private final Mapping mapping;
@@ -328,6 +333,18 @@ public final class HitFetcher {
     if (!parsesSource()) {
       return;
     }
+    try (MemoryBudget.Reservation reservation =
+        MemoryBudgets.getCurrent().responses.createReservation()) {
+      // The maximum admits one such source at a time, and leaves room for its tokens and fragments.
+      reservation.reserveBytes(
+          Math.min(
+              (long) storedSource.length * PARSING_FACTOR,
+              Limit.RESPONSE_MEMORY.getValue() / 16 * 9));
+      addParsedExtras(storedSource, extras);
+    }
+  }
+
+  private void addParsedExtras(byte[] storedSource, ObjectNode extras) {
     JsonNode source = Json.parseJson(mappingFilter.filterSource(storedSource));
     sourceFieldReaders.forEach(
         (name, reader) -> {

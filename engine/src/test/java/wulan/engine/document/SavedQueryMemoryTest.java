@@ -15,10 +15,10 @@ import org.apache.lucene.search.Query;
 import org.junit.jupiter.api.Test;
 import wulan.dsl.query.QueryParser;
 import wulan.engine.query.QueryCompiler;
-import wulan.runtime.Json;
-import wulan.runtime.memory.HeapGuard;
 import wulan.runtime.FailureKind;
+import wulan.runtime.Json;
 import wulan.runtime.WulanException;
+import wulan.runtime.memory.HeapGuard;
 import wulan.runtime.memory.MemoryBudgets;
 
 /** A saved search whose compilation does not fit beside the node's other work. */

@@ -77,7 +77,10 @@ class DeepQueryStringTest {
     try (LocalIndices indices = createIndices(parseJson("{'id': 'listing', 'title': 'a b c'}"))) {
       ObjectNode search = Json.createObject().put("explain", true);
 
-      assertThat(indices.runSearch(search.set("query", createQuery(100)), false).findValues("_explanation"))
+      assertThat(
+              indices
+                  .runSearch(search.set("query", createQuery(100)), false)
+                  .findValues("_explanation"))
           .hasSize(1);
       assertThat(indices.runSearch(search.set("query", createQuery(245)), false).toString())
           .contains("can nest at most 480 levels");

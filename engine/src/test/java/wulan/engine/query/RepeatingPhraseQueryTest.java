@@ -53,7 +53,8 @@ class RepeatingPhraseQueryTest {
           Json.createObject().put("id", "d" + i).put("title", createText(2 + random.nextInt(5))));
     }
     // Only in the last document do the first occurrences of two terms share a position.
-    documents.addFirst(Json.createObject().put("id", "first").put("title", "genggam telepon baru hp"));
+    documents.addFirst(
+        Json.createObject().put("id", "first").put("title", "genggam telepon baru hp"));
     documents.addLast(Json.createObject().put("id", "last").put("title", "hp baru"));
     try (LocalIndices forward = createIndex(first, documents);
         LocalIndices backward = createIndex(second, documents.reversed())) {

@@ -263,6 +263,41 @@ class SearchMemoryApiTest {
   }
 
   @Test
+  void countsTheEntitiesOfAnHtmlHighlight() {
+    cluster.sendExpecting(
+        200,
+        "PUT",
+        "/slashes",
+        """
+        {'settings': {'number_of_shards': 1, 'number_of_replicas': 0}, 'mappings': {'properties': {
+          'text': {'type': 'text', 'term_vector': 'with_positions_offsets'}}}}
+        """);
+    cluster.sendExpecting(
+        201, "PUT", "/slashes/_doc/1", "{'text': ['b " + "/".repeat(400_000) + "', 'c <&/']}");
+    String path = "/slashes/_search";
+    String body =
+        """
+        {'_source': false, 'query': {'match': {'text': '%s'}}, 'highlight': {'encoder': '%s',
+         'fields': {'text': {'type': '%s', 'number_of_fragments': 0}}}}
+        """;
+
+    for (String type : List.of("unified", "plain", "fvh")) {
+      cluster.sendExpecting(200, "POST", path, body.formatted("b", "default", type));
+      assertThat(
+              cluster
+                  .sendExpecting(429, "POST", path, body.formatted("b", "html", type))
+                  .toString())
+          .contains("http.max_response_memory");
+    }
+    assertThat(
+            cluster
+                .sendExpecting(200, "POST", path, body.formatted("c", "html", "unified"))
+                .at("/hits/hits/0/highlight/text/0")
+                .asText())
+        .isEqualTo("<em>c</em> &lt;&amp;&#x2F;");
+  }
+
+  @Test
   void addsUpTheHighlightsOfAllFields() {
     String body =
         """
