@@ -86,7 +86,13 @@ public final class TokenGraph {
   /** Analyzes {@code text} for a query in which only the terms of a synonym have to be adjacent. */
   public static TokenGraph analyzeText(
       Analyzer analyzer, Analyzer indexAnalyzer, String field, String text) {
-    return readTokens(analyzer, indexAnalyzer, field, text, false);
+    TokenGraph graph = readTokens(analyzer, indexAnalyzer, field, text, false);
+    // A path through the tokens of a synonym filter can continue one synonym with another.
+    TokenGraph synonymGraph =
+        graph.hasUnequalAlternatives
+            ? findSynonymGraph(analyzer, indexAnalyzer, field, text, false)
+            : null;
+    return synonymGraph == null ? graph : synonymGraph;
   }
 
   /**

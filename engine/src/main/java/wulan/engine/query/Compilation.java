@@ -128,17 +128,24 @@ final class Compilation {
     return movesBoostsInside ? CombinedScoreQuery.moveBoostsInside(compiled, 1) : compiled;
   }
 
-  /** Compiles a whole query, and again without expanded phrases if it has too many clauses. */
+  /**
+   * Compiles a whole query, or the filter of a {@code knn} clause, and again without expanded
+   * phrases if it has too many clauses.
+   */
   Query compileWithinClauseLimit(wulan.api.query.Query query) {
+    int previousUnmappedTermCount = unmappedTermCount;
+    int previousLeafCount = leafCount;
+    int innerHitsCount = innerHitsQueries.size();
+    int percolateCount = percolateQueries.size();
     Query compiled = compileQuery(query);
     if (!hasExpandedPhrase || !Phrases.canExceedClauseLimit(compiled)) {
       return compiled;
     }
     expandsPhrases = false;
-    unmappedTermCount = 0;
-    leafCount = 0;
-    innerHitsQueries.clear();
-    percolateQueries.clear();
+    unmappedTermCount = previousUnmappedTermCount;
+    leafCount = previousLeafCount;
+    innerHitsQueries.subList(innerHitsCount, innerHitsQueries.size()).clear();
+    percolateQueries.subList(percolateCount, percolateQueries.size()).clear();
     return compileQuery(query);
   }
 

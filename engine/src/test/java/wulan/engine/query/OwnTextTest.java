@@ -385,6 +385,51 @@ class OwnTextTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"hp", "cheap hp", "cell phone", "mobile hand set", "mobile hand set cheap"})
+  void findsEachAlternativeOfAFlatSearchSynonym(String text) throws IOException {
+    ObjectNode definition = createDefinition(List.of(), List.of("flat"), "text");
+    List<String> titles = List.of("hp", "ponsel", "cell phone", "mobile hand set");
+    setFlatRules(definition, String.join(",", titles));
+    try (LocalIndices indices = createIndices("flat", definition, titles)) {
+      for (String query :
+          List.of(
+              QUERIES.get(3),
+              "{'match_bool_prefix': {'title': '%s'}}",
+              "{'query_string': {'query': '%s', 'default_field': 'title'}}",
+              "{'multi_match': {'query': '%s', 'type': 'cross_fields', 'fields': ['title']}}")) {
+        assertThat(listIds(runSearch(indices, query.formatted(text))))
+            .as(query)
+            .containsExactlyInAnyOrderElementsOf(titles);
+      }
+    }
+  }
+
+  @Test
+  void keepsEarlierInnerHitsIfAKnnFilterExceedsTheClauseLimit() {
+    ObjectNode definition = createDefinition(List.of(), List.of("graph"), "text");
+    ObjectNode properties = definition.withObject("/mappings/properties");
+    properties.putObject("vector").put("type", "knn_vector").put("dimension", 2);
+    properties.putObject("offers").put("type", "nested");
+    String search =
+        """
+        {'bool': {'must': [
+          {'nested': {'path': 'offers', 'query': {'match_all': {}}, 'inner_hits': {}}},
+          {'knn': {'vector': {'vector': [1, 1], 'k': 1,
+            'filter': {'bool': {'must': [%s, {'term': {'id': 'a'}}]}}}}}]}}"""
+            .formatted(QUERIES.get(1).formatted("hp ".repeat(10)));
+    QueryCompiler compiler =
+        new QueryCompiler(null, createSchema(definition), 0)
+            .setKnnScope(new KnnScope(null, 0, true));
+
+    assertThat(
+            compiler
+                .collectFetchClauses(QueryParser.parseQuery(parseJson(search)), null)
+                .innerHitsQueries())
+        .hasSize(1);
+  }
+
   @Test
   void requiresEachWordOfAFlatSearchSynonymInAPhrase() throws IOException {
     List<String> titles = List.of("cell case", "cell phone", "cell phone case", "hp case");
