@@ -91,8 +91,12 @@ class ClusterFixtureGenerator {
       List<JsonNode> jobExchanges = FixtureJobs.startJobs(cluster);
       writeListings(cluster, 2, 4);
       cluster.sendOk("POST", "/_refresh", null);
-      ArrayNode expected = recordResponses(cluster).addAll(jobExchanges);
+      List<JsonNode> clusterExchanges = Version5Features.recordClusterExchanges(cluster);
+      ArrayNode expected = recordResponses(cluster).addAll(jobExchanges).addAll(clusterExchanges);
       assertThat(FixtureJobs.listRunningJobs(cluster)).hasSize(2);
+      String lastPath = "/feature-feed/_doc/" + FixtureCorruption.LAST_WRITTEN_ID;
+      cluster.sendOk("PUT", lastPath, "{}");
+      expected.add(cluster.recordExchange(new Request("GET", lastPath, null)));
       if (ending.equals("killed")) {
         cluster.killNodes();
       } else {

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import wulan.runtime.Json;
 import wulan.runtime.codec.FormatVersions;
 import wulan.server.launcher.NodeClient;
@@ -66,7 +67,9 @@ class ClusterFixtureTest {
     "0.3.0, stopped",
     "0.3.0, killed",
     "0.4.0, stopped",
-    "0.4.0, killed"
+    "0.4.0, killed",
+    "0.5.0, stopped",
+    "0.5.0, killed"
   })
   void opensClusterOfRelease(String release, String ending) throws Exception {
     FixtureCluster.extractArchive(getArchivePath(release, ending), directory);
@@ -87,6 +90,23 @@ class ClusterFixtureTest {
       cluster.sendOk("POST", "/_flush", null);
       cluster.killNodes();
       cluster.startNodes();
+      checkResponses(cluster, expected);
+    }
+  }
+
+  /** Every node has the same corruption, so only the redundancy on its own disk can repair it. */
+  @ParameterizedTest(name = "release {0}")
+  @ValueSource(strings = "0.5.0")
+  void restoresCorruptBytesFromTheRedundancyOfRelease(String release) throws Exception {
+    FixtureCluster.extractArchive(getArchivePath(release, "killed"), directory);
+    JsonNode expected = Json.parseJson(Files.readAllBytes(directory.resolve("expected.json")));
+    try (FixtureCluster cluster =
+        new FixtureCluster(directory, System.getProperty("java.class.path"))) {
+      for (NodeProcess node : cluster.listNodes()) {
+        FixtureCorruption.corruptRedundantData(node);
+      }
+      cluster.startNodes();
+      FixtureJobs.removeThrottles(cluster);
       checkResponses(cluster, expected);
     }
   }

@@ -3,6 +3,7 @@ package wulan.server.formats;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystem;
@@ -44,6 +45,8 @@ public final class FixtureCluster implements FixtureClient, AutoCloseable {
     options.processorCount = 2;
     options.javaOptions = "-XX:TieredStopAtLevel=1";
     options.noWait = true;
+    options.nodeOptions =
+        "--repository-path " + Files.createDirectories(directory.resolve("repositories"));
     // Only a cluster with a security directory serves the credentials of its state.
     CertificateAuthority authority = new CertificateAuthority(directory.resolve("certificates"));
     String secret = authority.createFiles(List.of(options.host), Duration.ofDays(1)).orElseThrow();
@@ -159,7 +162,8 @@ public final class FixtureCluster implements FixtureClient, AutoCloseable {
     return sender.sendRequest(
         method,
         listNodes().getFirst().http() + path,
-        body == null ? null : Json.parseJson(body),
+        // A parsed body would lose the digits of its numbers.
+        body == null ? null : Json.createObject().rawValueNode(new RawValue(body)),
         Duration.ofMinutes(2));
   }
 

@@ -14,7 +14,7 @@ import wulan.server.formats.FixtureClient.Request;
 
 /**
  * The fixture content that needs format version 4: vectors, saved searches, version stamps, the
- * special field types and a search pipeline.
+ * special field types and a search pipeline. It includes {@link Version5Features}.
  */
 final class FixtureFeatures {
   static final String INDEX_PATTERN = "feature-*";
@@ -59,6 +59,8 @@ final class FixtureFeatures {
           "{\"embedding\": " + formatSparseVector(number) + "}");
     }
     writeVersionStamps(client);
+    Version5Features.createIndices(client);
+    Version5Features.writeDocuments(client, 0);
     client.sendOk(
         "PUT",
         "/_search/pipeline/ranks",
@@ -71,6 +73,7 @@ final class FixtureFeatures {
       }
       writeDocuments(client, number);
     }
+    Version5Features.writeDocuments(client, 1);
     client.sendOk("DELETE", "/feature-listings/_doc/1", null);
     client.sendOk("DELETE", "/feature-alerts/_doc/1", null);
   }
@@ -116,10 +119,10 @@ final class FixtureFeatures {
                 "/_reindex?filter_path=created,updated,version_conflicts",
                 formatReindex("older-copy", "newer-copy")));
     assertThat(reindex.at("/response/version_conflicts").asInt()).isEqualTo(DOCUMENT_COUNT);
-    return exchanges.add(reindex);
+    return exchanges.add(reindex).addAll(Version5Features.recordExchanges(client));
   }
 
-  private static void createIndex(FixtureClient client, String name, String properties)
+  static void createIndex(FixtureClient client, String name, String properties)
       throws IOException, InterruptedException {
     client.sendOk(
         "PUT",

@@ -16,9 +16,11 @@ final class FixtureJobs {
   /** The second batch of a job would start days after the first. */
   private static final String THROTTLE = "&requests_per_second=0.00001";
 
+  /** The field {@code code} shows whether the stored job has kept the digits of its parameter. */
   private static final String SCRIPT =
       """
-      "script": {"source": "ctx._source.views += params.increment", "params": {"increment": %d}}"""
+      "script": {"source": "ctx._source.views += params.increment; ctx._source.code = params.code",
+                 "params": {"increment": %d, "code": 1.10}}"""
           .formatted(VIEW_INCREMENT);
 
   private FixtureJobs() {}
@@ -29,8 +31,10 @@ final class FixtureJobs {
       cluster.sendOk(
           "PUT",
           "/" + index,
-          "{\"mappings\": {\"properties\": {\"views\": {\"type\": \"long\"}}}}");
+          """
+          {"mappings": {"properties": {"views": {"type": "long"}, "code": {"type": "keyword"}}}}""");
     }
+    cluster.sendOk("PUT", "/job-copy/_alias/job-alias", null);
     for (int number = 0; number < DOCUMENT_COUNT; number++) {
       cluster.sendOk("PUT", "/job-finished/_doc/" + number, "{\"views\": 0}");
       cluster.sendOk("PUT", "/job-updated/_doc/" + number, "{\"views\": 0}");
@@ -49,7 +53,7 @@ final class FixtureJobs {
             client,
             "/_reindex?wait_for_completion=false" + THROTTLE,
             """
-            {"source": {"index": "job-finished", "size": 5}, "dest": {"index": "job-copy"}, %s}"""
+            {"source": {"index": "job-finished", "size": 5}, "dest": {"index": "job-alias"}, %s}"""
                 .formatted(SCRIPT));
     TestCluster.waitUntil(
         () ->
@@ -98,7 +102,7 @@ final class FixtureJobs {
 
   private static JsonNode createViewsExchange(String index, int viewCount) {
     return createExchange(
-        "/%s/_count?q=views:%d&filter_path=count".formatted(index, viewCount),
+        "/%s/_count?q=views:%d+AND+code:1.10&filter_path=count".formatted(index, viewCount),
         "{\"count\": %d}".formatted(DOCUMENT_COUNT));
   }
 

@@ -13,7 +13,7 @@ import wulan.state.MasterRequest;
 /** Compares the declarations of all stored and wire records with the committed listings. */
 class FormatListingTest {
   /** The last format version that a release has written. Its listing never changes. */
-  private static final int LAST_RELEASED_VERSION = 4;
+  private static final int LAST_RELEASED_VERSION = 5;
 
   @Test
   void keepsEveryReleasedFormat() throws IOException {

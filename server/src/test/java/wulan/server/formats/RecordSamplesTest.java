@@ -24,7 +24,7 @@ class RecordSamplesTest {
   private static final Path DIRECTORY = Path.of("src/test/resources/formats");
 
   @ParameterizedTest(name = "format version {0}")
-  @ValueSource(ints = {1, 2, 3, 4})
+  @ValueSource(ints = {1, 2, 3, 4, 5})
   @SuppressWarnings("unchecked")
   void decodesSamplesOfEveryStoredType(int version) throws IOException {
     MessageTypes.registerTypes(Unit.class);

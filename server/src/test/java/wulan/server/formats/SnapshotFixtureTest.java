@@ -33,7 +33,7 @@ class SnapshotFixtureTest {
   }
 
   @ParameterizedTest(name = "release {0}")
-  @ValueSource(strings = {"0.2.0", "0.3.0", "0.4.0"})
+  @ValueSource(strings = {"0.2.0", "0.3.0", "0.4.0", "0.5.0"})
   void opensRepositoryOfRelease(String release) throws Exception {
     FixtureCluster.extractArchive(getArchivePath(release), directory);
     JsonNode expected = Json.parseJson(Files.readAllBytes(directory.resolve("expected.json")));
@@ -86,7 +86,10 @@ class SnapshotFixtureTest {
           "PUT",
           "/_snapshot/backups/features?wait_for_completion=true",
           "{'indices':'" + FixtureFeatures.INDEX_PATTERN + "'}");
-      expected.set("features", FixtureFeatures.recordExchanges(createClient(cluster)));
+      expected.set(
+          "features",
+          FixtureFeatures.recordExchanges(createClient(cluster))
+              .add(Version5Features.recordRefusedRestore(createClient(cluster))));
     }
     Path archivePath = getArchivePath(System.getProperty("wulan.fixture.release"));
     assertThat(archivePath).doesNotExist();
