@@ -135,12 +135,9 @@ public final class Rpc {
     final long deadlineNanos;
     @Nullable Cancellable timer;
     boolean ended;
-    boolean endangersNode;
 
-    /** How long the call counts as allocating after {@link #reportNanos}. */
-    long reportValidityNanos;
-
-    long reportNanos;
+    /** Null until the first report, which most calls never get. */
+    @Nullable ReportedHeapUsage heapUsage;
 
     PendingCall(NodeAddress destination, long timeoutNanos, Callback<Message> callback) {
       this.destination = destination;
@@ -185,27 +182,20 @@ public final class Rpc {
     }
 
     void recordUsage(HeapUsage usage) {
-      if (endangersNode && !usage.endangersNode()) {
-        reportValidityNanos = 0;
+      if (heapUsage == null) {
+        heapUsage = new ReportedHeapUsage();
       }
-      endangersNode = usage.endangersNode();
-      reportNanos = scheduler.getNanos();
-      long validityNanos =
-          endangersNode
-              ? MAX_REPORT_VALIDITY_NANOS
-              : MIN_REPORT_VALIDITY_NANOS + usage.allocatedBytes() * PAUSE_NANOS_PER_BYTE;
-      reportValidityNanos =
-          Math.clamp(validityNanos, reportValidityNanos, MAX_REPORT_VALIDITY_NANOS);
+      heapUsage.recordUsage(usage, scheduler.getNanos());
     }
 
     @Override
     public boolean isAllocating() {
-      return reportValidityNanos > 0 && scheduler.getNanos() - reportNanos < reportValidityNanos;
+      return heapUsage != null && heapUsage.isAllocating(scheduler.getNanos());
     }
 
     @Override
     public Failure explainLoss(Failure cause) {
-      return endangersNode
+      return heapUsage != null && heapUsage.endangersNode()
           ? new Failure(
               500,
               ENDED_NODE,
@@ -261,12 +251,6 @@ public final class Rpc {
 
   /** A probe lists only calls of this age, so that it overtakes none that is merely delayed. */
   private static final int MIN_LOST_CALL_TICKS = 5;
-
-  /** A report lasts through a collection that copies all that the call has allocated. */
-  private static final long PAUSE_NANOS_PER_BYTE = 10;
-
-  private static final long MIN_REPORT_VALIDITY_NANOS = Nanos.ofMillis(100);
-  private static final long MAX_REPORT_VALIDITY_NANOS = Nanos.ofSeconds(10);
 
   private static final int MAX_PROBED_CALL_COUNT = 1024;
 
