@@ -26,8 +26,21 @@ No change hides a lost write or a wrong answer. Three hid an open stall or refus
 | `MembershipFileTest` rolls back to 0.4.0 instead of 0.2.0. | Forced: no earlier release is a target of a rollback. It requires exact positions now. | |
 | `DurableJobTest` drains the job's owner instead of a fixed node, but no longer stopped that node. | Stricter for the drain, and weaker than needed for the stop. | It restarts the owner. |
 | `FatalSearchTest`, `FullDiskReplayTest` | As strict. The old inputs now pass, and larger ones are expected to fail. | |
-| `GroupCommitTest`, `RpcTest`, `LongStringTest`, `OwnTextTest`, `RevokedCredentialTest`, `ShardRoutingTest`, `pausedMarkWitnessGetsFewMessages` | Stricter, or moved unchanged. | |
+| `RpcTest`, `LongStringTest`, `OwnTextTest`, `RevokedCredentialTest`, `ShardRoutingTest`, `pausedMarkWitnessGetsFewMessages` | Stricter, or moved unchanged. | |
 | The publication tests raise the limit of copies, `MetadataLimitsTest` bypasses the master's checks, `ReindexScenarioTest` gives its credential a grant, and `ControlPlaneCluster` reports disks of 100 GiB instead of 100 bytes. | As strict. Only their set-up would violate a new check. | |
+
+## The last changes before 0.5.0
+
+Another reader, who wrote none of them, read these.
+
+| change | verdict | now |
+|---|---|---|
+| `DifferentialTest` gives the peer a flattened graph as the index analyzer of `synonym_filter`. | Forced. The rules, requests and comparison are the same. But earlier indices still store the tokens of the flat filter, which nothing compared any more. | `analyzesFlatSynonymsAsThePeerDoes` |
+| Ten cases of `administration.txt` have 1,024 wildcards instead of 2,000 or 4,000. | Forced: larger lists are a 400, so these are the largest that run. They accept any status that is no server error, so they would also pass if the limit refused them. | |
+| `ResponseFormatTest` parses its 5,000 wildcards as an accepted filter. | As strict: the input, the result and the timeout are the same. `WildcardLimitsApiTest` has the 400 of a client. | |
+| `UnreadableLastCopyTest` lost the tests of retained commits, and the expected failure for a large value. | Forced for the retained commits, which are gone. The other loss was needless, because that bug is open. | `copiesAStoreWithAnUnreadableValue` is back. |
+| `LiveReindexTest` no longer gives the source the destination's rule in each case. | As strict. The eleven cases keep their types, and four are new. Two cases of their own have the late rule. | |
+| `GroupCommitTest` replaced `WritePacerTest`, and sends only whole batches. | Weaker. On 1,000 independent writes a second, a node makes 2,418 fsyncs in 10 s, where the old test allowed under 2,000. With a primary and a replica on the node it makes 4,035, against 1,250. The old bounds need the delayed fsyncs that [request batches](request-batches.md) have replaced. | `independentWritesShareFsyncs` has both loads again, with bounds 5% above these counts. |
 
 ## Earlier changes
 
@@ -49,12 +62,12 @@ No change hides a lost write or a wrong answer. Three hid an open stall or refus
 |---|---|
 | Three outside scripts needed more nodes or slower faults. | They pass unchanged [since witnesses are closed](../bugs/control-plane/most-lease-witnesses-stalled-writes.md), and were not run again for this reading. A fourth still stalls on the witness of a sole master: `soleMasterRestartsWhileAWitnessIsDown`. |
 | The simulator's check of availability waited until no node was slow. | As strict again: d8217f60 removed that wait. Its probes still wait for earlier writes, and shards with two undetectable rollbacks are still exempt, which the guarantees exclude. |
-| Fault tests that allow no failed request wait for a warm cluster. | Still weaker. The refusals of cold nodes are a known issue without a test, because they depend on the machine's speed. |
-| A schedule no longer rolled back a disk beside a shrunken in-sync set. | That schedule was not restored. A slow mark no longer shrinks the set, which `shardsOfASlowNodeSurviveTheLossOfTheOtherZone` checks. |
-| `PublicationScaleTest` allowed 180 messages to a frozen node instead of 20. | Still weaker, because other nodes ping it. Nine senders sent 100, and the test now allows under 130. |
-| `rejectsSearchesOnceTooManyWaitForReadableCopies` allows 503s for a tenth of the searches. | Still weaker for the last 151 ms of 900, which the retry policy forces. |
-| A frozen slow node was detected after 6 s instead of 1.5 s. | Its test allows writes to wait 4 s. The target of 1.2 s is now an expected failure beside it. |
-| Nine scenarios were adjusted after failing with other seeds. | Judged from [their record](../bugs/tests/scenarios-passed-only-with-their-seed.md) only: they corrected a set-up, except that `WriteMessageCountTest` allows periodic messages. The expected failure for rare packet loss still depends on its seed. |
+| Fault tests that allow no failed request wait for a warm cluster. | Still weaker. The refusals of cold nodes are a known issue without a test, because they depend on the machine's speed. The other fault tests check the history of a cold cluster. |
+| A schedule no longer rolled back a disk beside a shrunken in-sync set. | Restored as `DiskFaultTest.promotesNeitherAStaleCopyNorTheOldDiskOfTheOnlyInSyncCopy`: the shards stay red, and no write is lost once the current disk returns. |
+| `PublicationScaleTest` allowed 180 messages to a frozen node instead of 20. | Still weaker, because other nodes ping it. Nine senders sent 100, and the test allows under 130. Of those, 99 check its liveness, and under 5 others are allowed. |
+| `rejectsSearchesOnceTooManyWaitForReadableCopies` allows 503s for a tenth of the searches. | Still weaker for the last 151 ms of 900, which the retry policy forces. A second test allows only 429s, at any time, if the copies become readable after 500 ms. |
+| A frozen slow node was detected after 6 s instead of 1.5 s. | Its test allows writes to wait 4 s. The target of 1.2 s is an expected failure beside it. Without an earlier late answer, writes waited 1.9 s and the mark took 5.9 s, and a further test allows 2 s and 6.5 s. |
+| Nine scenarios were adjusted after failing with other seeds. | Judged from [their record](../bugs/tests/scenarios-passed-only-with-their-seed.md) only: they corrected a set-up, except that `WriteMessageCountTest` ignored the kinds of periodic messages. It now counts those too: 600 writes added none. The expected failure for rare packet loss passes only if writes recover with all of eight seeds. |
 
 ## Known issues without a test
 

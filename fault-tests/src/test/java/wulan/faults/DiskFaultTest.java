@@ -2,6 +2,8 @@ package wulan.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -78,6 +80,25 @@ class DiskFaultTest extends FaultScenario {
     cluster.restoreDisk(node);
     cluster.startNodes(cluster.getNodesExcept(List.of(cluster.getDataNodes().getLast())));
     assertShardsStayUnavailable();
+  }
+
+  /** The in-sync sets shrink to one copy, so only the node's current disk has every write. */
+  @Test
+  void promotesNeitherAStaleCopyNorTheOldDiskOfTheOnlyInSyncCopy() throws Exception {
+    startCluster(2);
+    NodeProcess node = backUpAndRecover(cluster.getDataNodes().getFirst());
+    cluster.killNodes(List.of(cluster.getDataNodes().getLast()));
+    load.waitUntilWritable(List.of(node));
+    load.runLoad(SHORT_LOAD);
+    cluster.killNodes(List.of(node));
+    Path currentDisk = Files.move(Path.of(node.dataDirectory()), directory.resolve("current-disk"));
+    cluster.restoreDisk(node);
+    cluster.startNodes(cluster.getDataNodes());
+    assertShardsStayUnavailable();
+
+    cluster.killNodes(List.of(node));
+    cluster.wipeDisk(node);
+    Files.move(currentDisk, Path.of(node.dataDirectory()));
   }
 
   @Test

@@ -13,6 +13,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.replication.group.StreamMessage;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
+import wulan.runtime.NodeIdentity;
 import wulan.runtime.ShardId;
 import wulan.simulation.Simulation;
 import wulan.simulator.cluster.ClusterShape;
@@ -73,6 +74,22 @@ class SlowCopyScenarioTest {
 
     assertThat(load.getEvictionCount()).isZero();
     assertThat(load.getInSyncRemovalCount()).isZero();
+  }
+
+  /** Its primary removes the copy long before the master marks the node as offline. */
+  @Test
+  void frozenSlowNodeThatHasAnsweredInTimeDelaysWritesForLessThanTwoSeconds() {
+    startLoad(1, Settings.EMPTY);
+    setAllocationMode("none");
+    markAsSlow(replica);
+    runSeconds(2);
+    NodeIdentity identity = replica.getProcess().getIdentity();
+    load.takeMaxWriteMillis();
+
+    stopNode(replica);
+    simulation.runUntil(() -> !getState().findProcess(identity).online(), Nanos.ofMillis(6500));
+
+    assertThat(load.takeMaxWriteMillis()).isLessThan(2000);
   }
 
   @Test

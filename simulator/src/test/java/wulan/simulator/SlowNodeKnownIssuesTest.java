@@ -16,10 +16,16 @@ import wulan.state.index.IndexMetadata;
 import wulan.state.settings.Settings;
 
 class SlowNodeKnownIssuesTest {
-  private final CheckedCluster checked =
-      new CheckedCluster(new Simulation(1), ClusterShape.createShape(4, 2));
-  private final List<SimulatedNode> nodes = checked.cluster.listDataNodes();
+  /** Under a rare packet loss, writes recover by chance with about one seed of five. */
+  private static final int PACKET_LOSS_SEED_COUNT = 8;
+
+  private CheckedCluster checked;
+  private List<SimulatedNode> nodes;
   private SteadyLoad load;
+
+  SlowNodeKnownIssuesTest() {
+    createCluster(1);
+  }
 
   @Test
   @ExpectedToFail(
@@ -40,12 +46,15 @@ class SlowNodeKnownIssuesTest {
       value = "A rare loss delays too few pings to mark the node as slow.",
       withExceptions = AssertionError.class)
   void writesRecoverFromRarePacketLossOfOneNode() {
-    startLoad(nodes.subList(0, 1));
-    NodeAddress address = nodes.getLast().getAddress();
-    addRetransmissions(
-        50, (source, destination) -> source.equals(address) || destination.equals(address));
+    for (int seed = 1; seed <= PACKET_LOSS_SEED_COUNT; seed++) {
+      createCluster(seed);
+      startLoad(nodes.subList(0, 1));
+      NodeAddress address = nodes.getLast().getAddress();
+      addRetransmissions(
+          50, (source, destination) -> source.equals(address) || destination.equals(address));
 
-    assertThatWritesRecover();
+      assertThatWritesRecover();
+    }
   }
 
   @Test
@@ -78,6 +87,11 @@ class SlowNodeKnownIssuesTest {
             List.of(nodes.get(1).getAddress(), nodes.get(3).getAddress()));
 
     assertThatWritesRecover();
+  }
+
+  private void createCluster(long seed) {
+    checked = new CheckedCluster(new Simulation(seed), ClusterShape.createShape(4, 2));
+    nodes = checked.cluster.listDataNodes();
   }
 
   private void startLoad(List<SimulatedNode> clients) {

@@ -7,6 +7,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import wulan.api.document.WriteOptions;
 import wulan.api.write.WriteItem;
 import wulan.runtime.Json;
@@ -21,6 +23,9 @@ import wulan.state.settings.Settings;
 
 /** Counts every message that a write adds to those of an idle cluster. */
 class WriteMessageCountTest {
+  /** The masters exchange the nodes' WAL positions five times a second while there are writes. */
+  private static final String PROGRESS_KIND = "wulan.master.service.NodeProgressTable$Content";
+
   private final CheckedCluster checked =
       new CheckedCluster(new Simulation(1), ClusterShape.createShape(3, 1));
   private final Simulation simulation = checked.simulation;
@@ -48,6 +53,27 @@ class WriteMessageCountTest {
         .allMatch(kinds -> kinds.matches("(Ack ){3,4}(Append ){4}WriteRequest WriteResponse"));
   }
 
+  /** The other tests ignore the kinds of periodic messages, so this one counts those. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void writesAddNoMessageOfAPeriodicKind(int replicaCount) {
+    createIndex(replicaCount);
+    simulation.runFor(Nanos.ofSeconds(60));
+    List<String> idleKinds = List.copyOf(sentKinds);
+    sentKinds.clear();
+
+    int writeCount = 600;
+    for (int i = 0; i < writeCount; i++) {
+      sendWrite(checked.cluster.listMasters().getFirst().getProcess());
+      simulation.runFor(Nanos.ofSeconds(60) / writeCount);
+    }
+
+    assertThat(sentKinds)
+        .filteredOn(Set.copyOf(idleKinds)::contains)
+        .hasSizeLessThan(idleKinds.size() + writeCount / 20);
+    assertThat(sentKinds).filteredOn(PROGRESS_KIND::equals).hasSizeLessThanOrEqualTo(5 * 60);
+  }
+
   /**
    * Returns the sorted kinds of message of the first write of each master to the shard, and of one
    * after a minute.
@@ -55,9 +81,7 @@ class WriteMessageCountTest {
   private List<List<String>> listMessagesOfEachWrite() {
     simulation.runFor(Nanos.ofSeconds(60));
     Set<String> idleKinds = new HashSet<>(sentKinds);
-    // The masters exchange the nodes' WAL positions at a fixed interval, however many writes there
-    // are.
-    idleKinds.add("wulan.master.service.NodeProgressTable$Content");
+    idleKinds.add(PROGRESS_KIND);
     List<List<String>> messages = new ArrayList<>();
     for (long idleNanos : List.of(Nanos.ofSeconds(1), Nanos.ofSeconds(60))) {
       for (SimulatedNode coordinator : checked.cluster.listMasters()) {

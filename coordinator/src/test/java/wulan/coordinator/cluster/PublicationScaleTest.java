@@ -26,6 +26,7 @@ import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.MessageTypes;
+import wulan.runtime.network.Message;
 import wulan.runtime.network.NodeAddress;
 import wulan.runtime.network.Rpc;
 import wulan.state.MasterClient;
@@ -153,11 +154,13 @@ class PublicationScaleTest {
             .orElseThrow();
     frozen.machine.setPaused(true);
     Map<NodeAddress, Integer> unreadCounts = new HashMap<>();
+    List<Message> unreadMessages = new ArrayList<>();
     Cancellable filter =
         cluster.network.addFilter(
-            (source, destination, _) -> {
+            (source, destination, message) -> {
               if (destination.equals(frozen.getAddress())) {
                 unreadCounts.merge(source, 1, Integer::sum);
+                unreadMessages.add(message instanceof Rpc.Call call ? call.request() : message);
               }
               return true;
             });
@@ -182,7 +185,12 @@ class PublicationScaleTest {
     // Besides the master, only the few nodes that check their own isolation send it anything.
     assertThat(unreadCounts).hasSizeLessThan(10).containsKey(leader.getAddress());
     assertThat(unreadCounts.values()).allMatch(count -> count < 20);
-    assertThat(unreadCounts.values().stream().mapToInt(count -> count).sum()).isLessThan(130);
+    assertThat(unreadMessages).hasSizeLessThan(130);
+    assertThat(unreadMessages)
+        .extracting(message -> message.getClass().getSimpleName())
+        .filteredOn(kind -> !Set.of("Ping", "RenewalQuery", "Probe").contains(kind))
+        .as("the messages that are no checks of liveness")
+        .hasSizeLessThan(5);
     frozen.machine.setPaused(false);
     cluster.awaitConvergence();
   }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -196,28 +197,8 @@ class SearchCoordinatorTest extends SearchCoordinatorFixture {
 
   @Test
   void rejectsSearchesOnceTooManyWaitForReadableCopies() {
-    // With a longer timeout, the searches would wait on their coordinators instead.
-    SearchRequest base = createRequest(0, 1, null);
-    SearchRequest request =
-        new SearchRequest(
-            base.scope(), base.body(), Nanos.ofMillis(999), base.allowPartialResults(), false);
-    List<Failure> failures = new ArrayList<>();
-    for (Node node : cluster.nodes) {
-      IntStream.range(0, SHARD_COUNT).forEach(node.unreadableShards::add);
-      cluster.simulation.scheduleEvent(Nanos.ofSeconds(1), node.unreadableShards::clear);
-      for (int i = 0; i < SearchCoordinator.MAX_RUNNING_COUNT; i++) {
-        node.runtime
-            .getLane(Lane.Kind.DATA)
-            .scheduler()
-            .executeTask(
-                () ->
-                    node.coordinator.executeSearch(
-                        request,
-                        Callback.createCallback(
-                            _ -> fail("no copy is readable"),
-                            failure -> failures.add(failure.getFailure()))));
-      }
-    }
+    List<Failure> failures =
+        startSearchesOnUnreadableCopies(Nanos.ofSeconds(1), _ -> fail("no copy is readable"));
 
     // Until three quarters of its timeout, a search that is not rejected waits for a copy.
     cluster.simulation.runFor(Nanos.ofMillis(749));
@@ -239,6 +220,48 @@ class SearchCoordinatorTest extends SearchCoordinatorFixture {
     cluster.simulation.runFor(Nanos.ofSeconds(20));
     assertThat(searchAndCheck().failures()).isEmpty();
     assertAllReadersReleased();
+  }
+
+  @Test
+  void failsOnlyTheRejectedSearchesIfTheCopiesBecomeReadableInTime() {
+    List<SearchResponse> responses = new ArrayList<>();
+    List<Failure> failures = startSearchesOnUnreadableCopies(Nanos.ofMillis(500), responses::add);
+
+    cluster.simulation.runFor(Nanos.ofSeconds(20));
+
+    assertThat(failures).extracting(Failure::status).containsOnly(429);
+    assertThat(responses)
+        .hasSize(cluster.nodes.size() * SearchCoordinator.MAX_RUNNING_COUNT - failures.size())
+        .isNotEmpty()
+        .allMatch(response -> response.failures().isEmpty() && !response.timedOut());
+    assertAllReadersReleased();
+  }
+
+  /** Starts the maximum of searches on each node, and returns the list that gets their failures. */
+  private List<Failure> startSearchesOnUnreadableCopies(
+      long unreadableNanos, Consumer<SearchResponse> onResponse) {
+    // With a longer timeout, the searches would wait on their coordinators instead.
+    SearchRequest base = createRequest(0, 1, null);
+    SearchRequest request =
+        new SearchRequest(
+            base.scope(), base.body(), Nanos.ofMillis(999), base.allowPartialResults(), false);
+    List<Failure> failures = new ArrayList<>();
+    for (Node node : cluster.nodes) {
+      IntStream.range(0, SHARD_COUNT).forEach(node.unreadableShards::add);
+      cluster.simulation.scheduleEvent(unreadableNanos, node.unreadableShards::clear);
+      for (int i = 0; i < SearchCoordinator.MAX_RUNNING_COUNT; i++) {
+        node.runtime
+            .getLane(Lane.Kind.DATA)
+            .scheduler()
+            .executeTask(
+                () ->
+                    node.coordinator.executeSearch(
+                        request,
+                        Callback.createCallback(
+                            onResponse, failure -> failures.add(failure.getFailure()))));
+      }
+    }
+    return failures;
   }
 
   @Test

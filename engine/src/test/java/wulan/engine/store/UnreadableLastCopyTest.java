@@ -73,11 +73,15 @@ class UnreadableLastCopyTest {
       value = "An unreadable live document prevents every file copy of its shard.",
       withExceptions = ReadFailedException.class)
   void copiesTheOtherDocuments() throws IOException {
-    String name = failReads("segment");
+    assertCopyOmitsFile(failReads("segment"));
+  }
 
-    try (ShardStore.PinnedCommit commit = store.pinLastCommit()) {
-      assertThat(commit.listFiles()).noneMatch(file -> file.name().equals(name));
-    }
+  @Test
+  @ExpectedToFail(
+      value = "An unreadable large value prevents every file copy of its shard.",
+      withExceptions = ReadFailedException.class)
+  void copiesAStoreWithAnUnreadableValue() throws IOException {
+    assertCopyOmitsFile(failReads("values"));
   }
 
   @ParameterizedTest
@@ -92,9 +96,7 @@ class UnreadableLastCopyTest {
 
     assertThat(store.listDamagedDocuments()).isEmpty();
     store.commitStore(new byte[0]);
-    try (ShardStore.PinnedCommit commit = store.pinLastCommit()) {
-      assertThat(commit.listFiles()).noneMatch(file -> file.name().equals(name));
-    }
+    assertCopyOmitsFile(name);
     assertThat(store.getDocument("damaged", true).source()).asString().isEqualTo(DAMAGED_SOURCE);
     assertThat(store.getDocument("intact", true).source()).asString().isEqualTo(INTACT_SOURCE);
   }
@@ -110,6 +112,12 @@ class UnreadableLastCopyTest {
     assertThat(provider.findIntactDocument(SHARD_ID, "missing", 0)).isNull();
 
     assertThat(directory.listFiles()).isEqualTo(names);
+  }
+
+  private void assertCopyOmitsFile(String name) throws IOException {
+    try (ShardStore.PinnedCommit commit = store.pinLastCommit()) {
+      assertThat(commit.listFiles()).noneMatch(file -> file.name().equals(name));
+    }
   }
 
   /** Makes one byte of the document unreadable, and returns the name of its file. */

@@ -15,7 +15,9 @@ final class FixtureCorruption {
   /** The last write of a cluster fixture, which a killed node has only in its WAL. */
   static final String LAST_WRITTEN_ID = "last-write-with-parity";
 
-  /** The offset is inside the only record of a small file, and inside the Raft log's first frame. */
+  /**
+   * The offset is inside the only record of a small file, and inside the Raft log's first frame.
+   */
   private static final int RECORD_OFFSET = 10;
 
   private FixtureCorruption() {}

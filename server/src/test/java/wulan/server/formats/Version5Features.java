@@ -10,9 +10,9 @@ import wulan.runtime.Json;
 import wulan.server.formats.FixtureClient.Request;
 
 /**
- * The fixture content that needs format version 5: flattened synonyms, unpaired surrogates,
- * the source indices of copies and markers, tombstones with parity, and the outcomes of
- * live reindexes. Each exchange is compared with its specified response when it is recorded.
+ * The fixture content that needs format version 5: flattened synonyms, unpaired surrogates, the
+ * source indices of copies and markers, tombstones with parity, and the outcomes of live reindexes.
+ * Each exchange is compared with its specified response when it is recorded.
  */
 final class Version5Features {
   /** Only the record of its tombstone, and the parity of that record, contain this ID. */
@@ -166,7 +166,9 @@ final class Version5Features {
         recordSecondPage(client));
   }
 
-  /** The first page's hits tie, and are edited. Only the cursor's hashes exclude them afterwards. */
+  /**
+   * The first page's hits tie, and are edited. Only the cursor's hashes exclude them afterwards.
+   */
   private static JsonNode recordSecondPage(FixtureClient client)
       throws IOException, InterruptedException {
     FixtureFeatures.createIndex(client, "pages", "\"status\": {\"type\": \"keyword\"}");

@@ -123,6 +123,19 @@ class DifferentialTest {
     compareSearches(ANALYSIS_INDEX, false, new RandomAnalysisRequests(SEED)::createSearch);
   }
 
+  /** Earlier indices store these tokens, which the searches above do not compare. */
+  @Test
+  void analyzesFlatSynonymsAsThePeerDoes() {
+    String path = "/" + ANALYSIS_INDEX + "/_analyze";
+    for (ObjectNode document : new RandomAnalysisRequests(SEED).createDocuments()) {
+      ObjectNode request = document.objectNode().put("analyzer", "synonym_filter");
+      String body = request.set("text", document.get("synonym_filter")).toString();
+      assertThat(actualServer.sendRequest("POST", path, body).required("tokens"))
+          .as(body)
+          .isEqualTo(peer.sendRequest("POST", path, body).required("tokens"));
+    }
+  }
+
   @Test
   void handlesExtremeNumbersAsThePeerDoes() {
     compareSearches(NUMBER_INDEX, false, new RandomNumberRequests(SEED)::createSearch);
