@@ -1,5 +1,6 @@
 package wulan.server.formats;
 
+import static java.util.stream.Collectors.partitioningBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -7,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -107,11 +109,27 @@ class ClusterFixtureTest {
       }
       cluster.startNodes();
       FixtureJobs.removeThrottles(cluster);
-      checkResponses(cluster, expected);
+
+      // A copy with a corrupt tombstone can fail at any time, unless it is the last one.
+      String indexPath = "/feature-phones/";
+      Map<Boolean, List<JsonNode>> exchangesByCorruption =
+          expected
+              .valueStream()
+              .collect(partitioningBy(each -> each.path("path").asText().startsWith(indexPath)));
+      checkResponses(cluster, exchangesByCorruption.get(false));
+      cluster.sendOk(
+          "PUT",
+          indexPath + "_settings",
+          "{\"auto_expand_replicas\": false, \"number_of_replicas\": 0}");
+      cluster.awaitGreenHealth();
+      assertThat(exchangesByCorruption.get(true)).isNotEmpty();
+      for (JsonNode exchange : exchangesByCorruption.get(true)) {
+        cluster.checkExchange(exchange, "");
+      }
     }
   }
 
-  private static void checkResponses(FixtureCluster cluster, JsonNode expected)
+  private static void checkResponses(FixtureCluster cluster, Iterable<JsonNode> expected)
       throws IOException, InterruptedException {
     cluster.sendOk("POST", "/_refresh", null);
     for (JsonNode exchange : expected) {

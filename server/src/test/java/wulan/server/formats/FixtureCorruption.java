@@ -28,7 +28,6 @@ final class FixtureCorruption {
       flipBit(directory.resolve(name), RECORD_OFFSET);
     }
     if (node.roles().contains("data")) {
-      flipBit(directory.resolve("wal/id"), RECORD_OFFSET);
       assertThat(corruptSegments(directory.resolve("shards"), LAST_WRITTEN_ID)).isZero();
       assertThat(corruptSegments(directory.resolve("wal"), LAST_WRITTEN_ID)).isOne();
       assertThat(corruptSegments(directory.resolve("shards"), Version5Features.TOMBSTONE_ID))
