@@ -8,6 +8,8 @@
 
 **Fix.** `RepeatingPhraseQuery` gives the matcher a synthetic first candidate in which each term has its own position. `GraphPhraseQuery` has no such state either, but would have changed the scores in every field whose analyzer can stack tokens.
 
-**Cost.** Not measured. Only a sloppy phrase with repeated terms has one more call for each position. Without stacked tokens, hits and scores are Lucene's.
+The tester's fuzzer then still found different hits for an expanded phrase and its `GraphPhraseQuery`, because Lucene accepts a term that is indexed twice at one position as its own repetition. The query omits such duplicates. One difference of that kind and one of a prefix remained in 1,550 queries; see the [known issues](../../../docs/known-issues.md).
+
+**Cost.** Not measured. A sloppy phrase with a repeated term copies each candidate's positions once. Without stacked tokens, hits and scores are Lucene's.
 
 **Tests.** `RepeatingPhraseQueryTest`.

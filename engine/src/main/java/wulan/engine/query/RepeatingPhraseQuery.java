@@ -28,12 +28,14 @@ import org.apache.lucene.search.SloppyPhraseMatcher;
 import org.apache.lucene.search.TermStatistics;
 import org.apache.lucene.search.Weight;
 import org.apache.lucene.search.similarities.Similarity.SimScorer;
+import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A phrase with a slop in which several terms repeat. Lucene's matcher takes two of them for the
- * same term if they share a position in its first candidate, and applies that to all later ones.
- * This query gives it a synthetic first candidate in which no two terms share a position.
+ * A phrase with a slop in which a term repeats. Lucene's matcher takes two such terms for the same
+ * one if they share a position in its first candidate, and applies that to all later ones. This
+ * query gives it a synthetic first candidate in which no two terms share a position. It also omits
+ * the duplicates of a term at one position, which the matcher would accept as its repetitions.
  */
 public final class RepeatingPhraseQuery extends Query {
   /** The estimated cost of reading the positions of one term in one document. */
@@ -50,12 +52,16 @@ public final class RepeatingPhraseQuery extends Query {
     this.slop = slop;
   }
 
-  /** Wraps {@code phrase}, Lucene's query for the other arguments, if several terms repeat. */
+  /** Wraps {@code phrase}, Lucene's query for the other arguments, if a term repeats. */
   static Query wrapPhrase(
       Query phrase, NavigableMap<Integer, List<Term>> termsByPosition, int slop) {
-    if (slop == 0 || termsByPosition.size() < 4) {
-      return phrase;
-    }
+    return slop == 0 || findRepeatedTerms(termsByPosition).isEmpty()
+        ? phrase
+        : new RepeatingPhraseQuery(phrase, termsByPosition, slop);
+  }
+
+  /** Returns the terms that are the only one at several positions. */
+  private static Set<Term> findRepeatedTerms(NavigableMap<Integer, List<Term>> termsByPosition) {
     Set<Term> earlierTerms = new HashSet<>();
     Set<Term> repeatedTerms = new HashSet<>();
     for (List<Term> terms : termsByPosition.values()) {
@@ -63,9 +69,7 @@ public final class RepeatingPhraseQuery extends Query {
         repeatedTerms.add(terms.getFirst());
       }
     }
-    return repeatedTerms.size() < 2
-        ? phrase
-        : new RepeatingPhraseQuery(phrase, termsByPosition, slop);
+    return repeatedTerms;
   }
 
   /** Returns Lucene's query for the same phrase. */
@@ -119,20 +123,23 @@ public final class RepeatingPhraseQuery extends Query {
   private @Nullable PhraseMatcher createMatcher(
       TermsEnum dictionary, ScoreMode scoreMode, SimScorer scorer, boolean exposesOffsets)
       throws IOException {
-    Map<List<Term>, Integer> firstPositionByTerms = new HashMap<>();
-    List<PrimingPostings> allPostings = new ArrayList<>();
+    Map<List<Term>, PositionBuffer> buffersByTerms = new HashMap<>();
+    Set<Term> repeatedTerms = findRepeatedTerms(termsByPosition);
     List<PostingsAndFreq> clauses = new ArrayList<>();
     float matchCost = 0;
     for (Map.Entry<Integer, List<Term>> entry : termsByPosition.entrySet()) {
       List<Term> terms = entry.getValue();
-      PostingsEnum union = openPostings(dictionary, terms, exposesOffsets);
+      PostingsEnum union = openPostings(dictionary, terms);
       if (union == null) {
         return null;
       }
-      var postings =
-          new PrimingPostings(
-              union, firstPositionByTerms.computeIfAbsent(terms, _ -> entry.getKey()));
-      allPostings.add(postings);
+      PositionBuffer buffer =
+          buffersByTerms.computeIfAbsent(
+              terms,
+              _ ->
+                  new PositionBuffer(
+                      entry.getKey(), terms.stream().anyMatch(repeatedTerms::contains)));
+      var postings = new BufferedPostings(union, buffer);
       clauses.add(
           new PostingsAndFreq(postings, new SlowImpactsEnum(postings), entry.getKey(), terms));
       matchCost += MATCH_COST_PER_TERM * terms.size();
@@ -146,25 +153,21 @@ public final class RepeatingPhraseQuery extends Query {
             matchCost,
             exposesOffsets);
     matcher.resetPositions();
-    allPostings.forEach(postings -> postings.isPriming = false);
     return matcher;
   }
 
-  private static @Nullable PostingsEnum openPostings(
-      TermsEnum dictionary, List<Term> terms, boolean exposesOffsets) throws IOException {
+  private static @Nullable PostingsEnum openPostings(TermsEnum dictionary, List<Term> terms)
+      throws IOException {
     List<PostingsEnum> parts = new ArrayList<>();
     for (Term term : terms) {
       if (dictionary.seekExact(term.bytes())) {
-        parts.add(
-            dictionary.postings(null, exposesOffsets ? PostingsEnum.ALL : PostingsEnum.POSITIONS));
+        parts.add(dictionary.postings(null, PostingsEnum.POSITIONS));
       }
     }
     if (parts.size() <= 1) {
       return parts.isEmpty() ? null : parts.getFirst();
     }
-    return exposesOffsets
-        ? new MultiPhraseQuery.UnionFullPostingsEnum(parts)
-        : new MultiPhraseQuery.UnionPostingsEnum(parts);
+    return new MultiPhraseQuery.UnionPostingsEnum(parts);
   }
 
   private String getField() {
@@ -191,24 +194,56 @@ public final class RepeatingPhraseQuery extends Query {
     return 31 * classHash() + phrase.hashCode();
   }
 
-  /** Has one occurrence at {@code primingPosition} while {@code isPriming} is set. */
-  private static final class PrimingPostings extends FilterPostingsEnum {
-    private final int primingPosition;
-    boolean isPriming = true;
+  /** The positions in one document, which all clauses with the same terms share. */
+  private static final class PositionBuffer {
+    private final boolean omitsDuplicates;
+    int[] positions;
+    int positionCount = 1;
+    private int doc = -1;
 
-    PrimingPostings(PostingsEnum postings, int primingPosition) {
+    /** The synthetic candidate, before the first document, has only {@code primingPosition}. */
+    PositionBuffer(int primingPosition, boolean omitsDuplicates) {
+      this.omitsDuplicates = omitsDuplicates;
+      positions = new int[] {primingPosition};
+    }
+
+    void readPositions(PostingsEnum postings) throws IOException {
+      if (doc == postings.docID()) {
+        return;
+      }
+      doc = postings.docID();
+      positionCount = 0;
+      int frequency = postings.freq();
+      positions = ArrayUtil.growNoCopy(positions, frequency);
+      for (int i = 0; i < frequency; i++) {
+        int position = postings.nextPosition();
+        if (!omitsDuplicates || i == 0 || position != positions[positionCount - 1]) {
+          positions[positionCount++] = position;
+        }
+      }
+    }
+  }
+
+  /** The matcher calls {@link #freq} before it reads the positions of a document. */
+  private static final class BufferedPostings extends FilterPostingsEnum {
+    private final PositionBuffer buffer;
+    private int nextIndex;
+
+    BufferedPostings(PostingsEnum postings, PositionBuffer buffer) {
       super(postings);
-      this.primingPosition = primingPosition;
+      this.buffer = buffer;
     }
 
     @Override
     public int freq() throws IOException {
-      return isPriming ? 1 : in.freq();
+      buffer.readPositions(in);
+      nextIndex = 0;
+      return buffer.positionCount;
     }
 
     @Override
-    public int nextPosition() throws IOException {
-      return isPriming ? primingPosition : in.nextPosition();
+    public int nextPosition() {
+      return buffer.positions[nextIndex++];
     }
   }
 }

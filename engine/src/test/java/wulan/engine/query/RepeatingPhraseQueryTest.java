@@ -26,6 +26,7 @@ import org.apache.lucene.search.Query;
 import org.apache.lucene.store.ByteBuffersDirectory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.engine.cases.LocalIndices;
 import wulan.engine.cases.Scenario;
 import wulan.runtime.Json;
@@ -56,8 +57,8 @@ class RepeatingPhraseQueryTest {
     documents.addFirst(
         Json.createObject().put("id", "first").put("title", "genggam telepon baru hp"));
     documents.addLast(Json.createObject().put("id", "last").put("title", "hp baru"));
-    try (LocalIndices forward = createIndex(first, documents);
-        LocalIndices backward = createIndex(second, documents.reversed())) {
+    try (LocalIndices forward = createIndex(first, DEFINITION, documents);
+        LocalIndices backward = createIndex(second, DEFINITION, documents.reversed())) {
       for (int round = 0; round < 100; round++) {
         JsonNode search =
             Json.parseJson(
@@ -74,6 +75,52 @@ class RepeatingPhraseQueryTest {
             .as("%s", search)
             .isEqualTo(expectedScores);
       }
+    }
+  }
+
+  @Test
+  void takesNoDuplicateAtOnePositionForARepetition(@TempDir Path directory) throws IOException {
+    String definition =
+        DEFINITION
+            .replace("[\"slang\"]", "[\"keyword_repeat\"]")
+            .replace(
+                "\"analyzer\": \"slang\"",
+                "\"analyzer\": \"slang\", \"search_analyzer\": \"standard\"");
+    List<ObjectNode> documents =
+        List.of(
+            Json.createObject().put("id", "once").put("title", "hp baru"),
+            Json.createObject().put("id", "twice").put("title", "hp baru hp"));
+    JsonNode search =
+        Json.parseJson(
+            "{\"query\": {\"match_phrase\": {\"title\": {\"query\": \"hp hp\", \"slop\": 1}}}}");
+    try (LocalIndices indices = createIndex(directory, definition, documents)) {
+      assertThat(getScores(indices.runSearch(search, false))).containsOnlyKeys("twice");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Lucene misses a sloppy match if a prefix also stands for another term.",
+      withExceptions = AssertionError.class)
+  void findsASloppyMatchWhosePrefixRepeatsATerm(@TempDir Path directory) throws IOException {
+    String definition =
+        """
+        {"settings": {"number_of_shards": 1, "analysis": {
+           "filter": {"slang": {"type": "synonym_graph", "synonyms": ["f, ab", "f, a"]},
+                      "stops": {"type": "stop", "stopwords": ["f"]}},
+           "analyzer": {
+             "indexing": {"tokenizer": "standard", "filter": ["slang", "stops", "flatten_graph"]},
+             "searching": {"tokenizer": "standard", "filter": ["slang", "stops"]}}}},
+         "mappings": {"properties": {"id": {"type": "keyword"},
+           "title": {"type": "text", "analyzer": "indexing", "search_analyzer": "searching"}}}}
+        """;
+    List<ObjectNode> documents =
+        List.of(Json.createObject().put("id", "1").put("title", "b c d f"));
+    JsonNode search =
+        Json.parseJson(
+            "{\"query\": {\"match_phrase_prefix\": {\"title\": {\"query\": \"f b ab a\", \"slop\": 2}}}}");
+    try (LocalIndices indices = createIndex(directory, definition, documents)) {
+      assertThat(getScores(indices.runSearch(search, false))).containsOnlyKeys("1");
     }
   }
 
@@ -128,12 +175,12 @@ class RepeatingPhraseQueryTest {
         .toList();
   }
 
-  private static LocalIndices createIndex(Path directory, List<ObjectNode> documents)
-      throws IOException {
+  private static LocalIndices createIndex(
+      Path directory, String definition, List<ObjectNode> documents) throws IOException {
     return new LocalIndices(
         directory,
         List.of(
-            new Scenario.Index("listings", (ObjectNode) Json.parseJson(DEFINITION), documents)));
+            new Scenario.Index("listings", (ObjectNode) Json.parseJson(definition), documents)));
   }
 
   private static Map<String, Float> getScores(JsonNode response) {
