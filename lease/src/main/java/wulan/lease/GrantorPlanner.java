@@ -14,6 +14,7 @@ import wulan.state.StateChange;
 import wulan.state.lease.Grantor;
 import wulan.state.lease.GrantorGroup;
 import wulan.state.lease.GrantorTable;
+import wulan.state.lease.RollbackBarrier;
 import wulan.state.node.NodeInfo;
 
 /**
@@ -30,11 +31,11 @@ public final class GrantorPlanner {
     baseState = builder.getBaseState();
     state = builder.getState();
     version = baseState.version() + 1;
-    groups = new ArrayList<>(baseState.grantors().groups());
+    groups = new ArrayList<>(state.grantors().groups());
   }
 
   /**
-   * Returns the table for the version that {@code builder} holds, which has no other table yet.
+   * Returns the table for the version that {@code builder} holds.
    *
    * @param voters the voters of the Raft group
    * @param closesWitnesses whether to replace the witness group even if its members stay (rule 15)
@@ -62,6 +63,11 @@ public final class GrantorPlanner {
       if (change instanceof StateChange.AcceptRollback) {
         // `force-master` requires that all other masters are stopped.
         groups.removeIf(group -> group.kind() == GrantorGroup.Kind.VOTERS);
+        groups.removeIf(RollbackBarrier::isBarrier);
+        GrantorGroup barrier = RollbackBarrier.createGroup(baseState, version);
+        if (barrier != null) {
+          groups.add(barrier);
+        }
       } else if (change instanceof StateChange.PutNode(NodeInfo node)) {
         NodeInfo previous =
             changedNodes.getOrDefault(node.getId(), baseState.getNode(node.getId()));
@@ -95,7 +101,10 @@ public final class GrantorPlanner {
   /** One replacement is pending at a time, which bounds the table while nodes join. */
   private void planWitnesses(WitnessQuorums quorums, long acknowledgedVersion, boolean isForced) {
     GrantorGroup.Kind kind = GrantorGroup.Kind.WITNESSES;
-    if (groups.stream().anyMatch(group -> group.kind() == kind && !group.isCurrent())) {
+    if (groups.stream()
+        .anyMatch(
+            group ->
+                group.kind() == kind && !group.isCurrent() && !RollbackBarrier.isBarrier(group))) {
       return;
     }
     List<Grantor> witnesses =

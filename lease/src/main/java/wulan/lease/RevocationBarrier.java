@@ -11,8 +11,10 @@ import wulan.runtime.Invariants;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.state.ClusterState;
+import wulan.state.StateLineage;
 import wulan.state.lease.Grantor;
 import wulan.state.lease.GrantorGroup;
+import wulan.state.lease.RollbackBarrier;
 import wulan.state.node.NodeInfo;
 
 /**
@@ -33,6 +35,10 @@ public final class RevocationBarrier {
 
   private final Set<NodeId> grantorIds = new HashSet<>();
   private final Map<NodeId, GrantorReport> grantorReports = new HashMap<>();
+
+  /** The grantors that have applied a version of the current generation (rule 20). */
+  private final Set<NodeId> currentGenerationIds = new HashSet<>();
+
   private ClusterState state = ClusterState.EMPTY;
   private Set<NodeId> replacedNodes = Set.of();
   private long acknowledgedVersion;
@@ -57,6 +63,9 @@ public final class RevocationBarrier {
 
   /** Returns the version up to which the node {@code nodeId} alone is acknowledged. */
   public long getAcknowledgedVersion(NodeId nodeId) {
+    if (awaitsRollback()) {
+      return acknowledgedVersion;
+    }
     NodeInfo node = state.getNode(nodeId);
     return Math.max(
         acknowledgedVersion,
@@ -91,14 +100,23 @@ public final class RevocationBarrier {
         .flatMap(group -> group.members().stream())
         .forEach(member -> grantorIds.add(member.id()));
     grantorReports.keySet().retainAll(grantorIds);
+    currentGenerationIds.retainAll(grantorIds);
     checkAllNodes();
     checkGroups(nowNanos);
   }
 
   /** Records the versions of a heartbeat of {@code sender}. Call {@link #handleReport} next. */
-  public void recordHeartbeat(NodeIdentity sender, long appliedVersion, long openedVersion) {
+  public void recordHeartbeat(
+      NodeIdentity sender,
+      StateLineage.Position position,
+      long appliedVersion,
+      long openedVersion) {
     if (grantorIds.contains(sender.id()) && state.findProcess(sender) != null) {
       grantorReports.put(sender.id(), new GrantorReport(sender, appliedVersion, openedVersion));
+      StateLineage lineage = state.lineage();
+      if (lineage.containsPosition(position) && !lineage.precedesRollback(position.version())) {
+        currentGenerationIds.add(sender.id());
+      }
     }
   }
 
@@ -171,12 +189,27 @@ public final class RevocationBarrier {
         lowestVersion = reportedVersion;
       }
     }
-    acknowledgeVersion(lowestVersion);
+    if (!awaitsRollback()) {
+      acknowledgeVersion(lowestVersion);
+    }
+  }
+
+  /**
+   * Rule 20. The status of a node in the restored state proves nothing, and neither does its
+   * reported version, which can be a discarded one.
+   */
+  private boolean awaitsRollback() {
+    for (NodeInfo node : RollbackBarrier.listNodes(state, acknowledgedVersion)) {
+      if (!currentGenerationIds.contains(node.getId()) && !replacedNodes.contains(node.getId())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Starts the timer of the highest version that no later round can miss. */
   private void checkGroups(long nowNanos) {
-    if (acknowledgedVersion >= state.version() || state.grantors().isEmpty()) {
+    if (acknowledgedVersion >= state.version() || state.grantors().isEmpty() || awaitsRollback()) {
       return;
     }
     long version = state.version();
@@ -192,6 +225,7 @@ public final class RevocationBarrier {
   private List<GrantorGroup> listAwaitedGroups() {
     return state.grantors().groups().stream()
         .filter(group -> group.isCurrent() || group.replacedVersion() > acknowledgedVersion)
+        .filter(group -> !RollbackBarrier.isBarrier(group))
         .toList();
   }
 

@@ -230,6 +230,30 @@ class OperatorRecoveryTest {
     TestCluster.waitUntil(() -> countShardDirectories(1) == 1 && countShardDirectories(2) == 1);
   }
 
+  /** The restored state has node-2 without a copy and as stopped, but it can have started since. */
+  @Test
+  void writesAfterForceMasterWaitForEachDataNode() throws Exception {
+    cluster.stopNodeGracefully(2);
+    writeListings(1);
+    cluster.stopNodeGracefully(1);
+    cluster.stopNode(0);
+    assertThat(runForceMaster()).isZero();
+    cluster.startNode(0);
+    cluster.startNode(1);
+
+    String reason = "nodes [node-2] may still answer searches from a state that force-master";
+    TestCluster.waitUntil(() -> fetchHealth("", 0).toString().contains(reason));
+    TestCluster.waitUntil(
+        () -> {
+          var response = cluster.sendRequest("PUT", "/listings/_doc/a?timeout=1s", "{}");
+          assertThat(response.status()).isEqualTo(503);
+          return response.body().contains(reason) && response.body().contains("confirm-stopped");
+        });
+    assertThat(runAdmin("confirm-stopped", "node-2")).isZero();
+
+    cluster.sendOk("PUT", "/listings/_doc/a", "{}");
+  }
+
   @Test
   void forceMasterNeedsAFirstTermWhileAStoredTermIsAheadOfTheClock() throws Exception {
     long tomorrowMillis = System.currentTimeMillis() + 86_400_000;

@@ -8,6 +8,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.api.write.WriteResult;
 import wulan.runtime.Nanos;
 import wulan.runtime.codec.FormatVersions;
+import wulan.simulation.SimulatedDisk;
 import wulan.simulator.cluster.ClusterShape;
 import wulan.simulator.cluster.SimulatedNode;
 import wulan.simulator.history.WriteCall;
@@ -113,6 +114,30 @@ class LeaseKnownIssuesTest {
     fixture.simulation.runFor(Nanos.ofSeconds(30));
 
     assertThat(fixture.hasLease(fixture.replica)).as("the replica holds a lease").isTrue();
+  }
+
+  /**
+   * A simulated host name has one machine, so the original process ends here. To the master, this
+   * history equals one in which it runs on, and gives the two isolated nodes their majority.
+   */
+  @Test
+  @ExpectedToFail(
+      value = "A copy of a directory under the same host name joins like a restarted node.",
+      withExceptions = AssertionError.class)
+  void copyUnderTheHostNameOfAWitnessDoesNotReportForIt() {
+    startCluster(new LeaseFixture(1, 4));
+    fixture.openWitnesses();
+    SimulatedNode replaced = fixture.otherNodes.getLast();
+    SimulatedDisk copiedDisk = replaced.getMachine().getDisk().copyDisk();
+    fixture.isolateNodes(List.of(fixture.replica, fixture.otherNodes.getFirst()));
+    replaced.getMachine().killProcess();
+    replaced.getMachine().replaceDisk(copiedDisk);
+    replaced.startNode();
+
+    WriteCall write = fixture.startWrite(fixture.primary);
+    fixture.simulation.runFor(Nanos.ofSeconds(12));
+
+    assertThat(write.getResult()).as("the write's result").isNull();
   }
 
   /** Each letter is the zone of one node. */

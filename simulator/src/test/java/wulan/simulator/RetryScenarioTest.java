@@ -9,6 +9,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.api.document.DocumentWrite;
 import wulan.api.document.WriteOptions;
 import wulan.api.document.WriteOutcome;
@@ -29,6 +30,7 @@ import wulan.simulation.SimulatedMachine;
 import wulan.simulation.Simulation;
 import wulan.simulator.cluster.ClusterShape;
 import wulan.simulator.cluster.NodeProcess;
+import wulan.simulator.cluster.SimulatedNode;
 import wulan.simulator.fault.MessageKinds;
 import wulan.state.admin.MoveCopyRequest;
 import wulan.state.index.IndexState;
@@ -106,6 +108,31 @@ class RetryScenarioTest {
     List<WriteOutcome> next = sendWrites(getMaster(1), List.of(createIndexWrite("listing", 2, 0)));
     checked.waitUntilAnswered();
     assertThat(getSuccess(next).version()).isEqualTo(3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The shard evicts the request ID during the pause, long before its 60 s are over.",
+      withExceptions = AssertionError.class)
+  void writeOfAPausedCoordinatorHasAKnownOutcome() {
+    List<SimulatedNode> followers =
+        checked.cluster.listMasters().stream()
+            .filter(node -> node != checked.cluster.findLeader().node())
+            .toList();
+    NodeProcess coordinator = followers.getFirst().getProcess();
+    Cancellable loss = dropMessages(coordinator, "WriteResponse");
+    List<WriteOutcome> outcomes =
+        sendWrites(coordinator, List.of(createIndexWrite("listing", 1, 0)));
+    simulation.runFor(Nanos.ofMillis(50));
+    followers.getFirst().getMachine().setPaused(true);
+    loss.cancelTask();
+    sendFillers(followers.getLast().getProcess(), 6 * REQUEST_TABLE_SIZE);
+    simulation.runFor(Nanos.ofSeconds(5));
+
+    followers.getFirst().getMachine().setPaused(false);
+    checked.waitUntilAnswered();
+
+    assertThat(getSuccess(outcomes).version()).isEqualTo(2);
   }
 
   @Test

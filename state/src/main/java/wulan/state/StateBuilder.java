@@ -149,13 +149,18 @@ public final class StateBuilder {
     ShardId shardId = put.shardId();
     List<ShardRouting> shards =
         changedShards.getOrDefault(shardId.index(), requireIndex(shardId.index()).shards());
+    ShardRouting previous = shards.get(shardId.number());
+    if (masterId != null
+        && lineage.position().generation() > baseState.lineage().position().generation()) {
+      // Discarded versions can have put a copy on any node. Until the RollbackBarrier ends, a fence
+      // is acknowledged for no node, so that of the master stands for all.
+      List<RemovalFence> extended = new ArrayList<>(previous.fences());
+      extended.add(new RemovalFence(masterId, baseState.version() + 1));
+      previous = previous.withFences(extended);
+    }
     List<RemovalFence> fences =
         RemovalFence.computeFences(
-            shards.get(shardId.number()),
-            put.routing(),
-            nodes::get,
-            baseState.version() + 1,
-            acknowledgedVersion);
+            previous, put.routing(), nodes::get, baseState.version() + 1, acknowledgedVersion);
     return fences.equals(put.routing().fences())
         ? put
         : new StateChange.PutShard(shardId, put.routing().withFences(fences));

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.consensus.MoveConsent;
 import wulan.consensus.UnsafeRecovery;
 import wulan.coordinator.cluster.ControlPlaneCluster.Node;
@@ -159,6 +160,47 @@ class LeaseVoterChangeTest {
     assertAcknowledgesAfterAFailure(cluster);
   }
 
+  /** Rule 20. The forced master has both nodes as offline, and only one of them as a witness. */
+  @Test
+  void forcedMasterAwaitsNodesThatHaveJoinedInDiscardedVersions() throws IOException {
+    ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(1, 3, 3);
+    List<Node> isolatedNodes = cluster.dataNodes.subList(1, 3);
+    for (Node node : isolatedNodes) {
+      node.machine.killProcess();
+      cluster.runSeconds(5);
+    }
+    Node forced = discardStartOfNodes(cluster, isolatedNodes);
+    List<ClusterState> results =
+        forced.addIndexAsync("listings", MasterClient.Completion.ACKNOWLEDGED);
+    cluster.runSeconds(5);
+
+    assertThat(isolatedNodes).allMatch(Node::hasLease);
+    assertThat(results).isEmpty();
+    isolatedNodes.forEach(node -> node.machine.killProcess());
+    forced.confirmStopped(isolatedNodes.getFirst().name);
+    cluster.runSeconds(2);
+    assertThat(results).isEmpty();
+    cluster.network.healPartitions();
+    isolatedNodes.getLast().startNode();
+    cluster.runUntil(() -> !results.isEmpty());
+    cluster.runSeconds(2);
+    assertThat(forced.getState().grantors().groups()).allMatch(GrantorGroup::isCurrent);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The forced master has no record of nodes that first joined in discarded versions.",
+      withExceptions = AssertionError.class)
+  void forcedMasterAwaitsNodesThatItsStateLacks() throws IOException {
+    ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(1, 3, 1);
+    Node forced =
+        discardStartOfNodes(
+            cluster, List.of(cluster.addDataNode("late-0"), cluster.addDataNode("late-1")));
+
+    forced.addIndexAsync("listings", MasterClient.Completion.ACKNOWLEDGED);
+    cluster.runSeconds(5);
+  }
+
   /** The stopped voters are more than half of their group, and never report again. */
   @Test
   void forcedMasterDoesNotAwaitTheOtherVoters() throws IOException {
@@ -207,6 +249,27 @@ class LeaseVoterChangeTest {
     assertThat(results).isEmpty();
     fault.cancelTask();
     cluster.runUntil(() -> !results.isEmpty());
+  }
+
+  /** Starts {@code nodes}, isolates them, and returns a forced master that lacks their joins. */
+  private static Node discardStartOfNodes(ControlPlaneCluster cluster, List<Node> nodes)
+      throws IOException {
+    cluster.runSeconds(2);
+    Node forced = cluster.listFollowers().getFirst();
+    forced.machine.killProcess();
+    nodes.forEach(Node::startNode);
+    cluster.awaitConvergence();
+    cluster.runSeconds(3);
+    cluster.masters.forEach(node -> node.machine.killProcess());
+    cluster.runSeconds(2);
+    cluster.isolateNode(nodes.toArray(Node[]::new));
+    Node reachable = cluster.dataNodes.getFirst();
+    reachable.machine.killProcess();
+    cluster.allowRollback();
+    startForcedMaster(forced);
+    reachable.startNode();
+    cluster.runUntil(() -> forced.seesOnline(forced) && forced.seesOnline(reachable));
+    return forced;
   }
 
   private static void startForcedMaster(Node forced) throws IOException {

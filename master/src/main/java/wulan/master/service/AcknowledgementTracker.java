@@ -103,7 +103,8 @@ final class AcknowledgementTracker {
 
   /** Handles {@code heartbeat}, which the publisher has recorded. */
   void handleHeartbeat(NodeIdentity sender, Heartbeat heartbeat) {
-    barrier.recordHeartbeat(sender, heartbeat.appliedVersion(), heartbeat.openedVersion());
+    barrier.recordHeartbeat(
+        sender, heartbeat.position(), heartbeat.appliedVersion(), heartbeat.openedVersion());
     handleProgress(sender.id());
   }
 

@@ -26,6 +26,8 @@ import wulan.state.MasterRequest;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
 import wulan.state.admin.FinalizeUpgradeRequest;
+import wulan.state.lease.GrantorTable;
+import wulan.state.lease.RollbackBarrier;
 import wulan.state.node.BootSummary;
 import wulan.state.node.ConfirmStoppedRequest;
 import wulan.state.node.EarlierBoot.DiskStatus;
@@ -155,7 +157,7 @@ final class NodeMembership implements MasterComponent {
                   .filter(builder.getState().nodes()::containsKey)
                   .forEach(nodeId -> forgetNodeAndDrain(builder, nodeId));
       case ConfirmStoppedRequest confirmation ->
-          confirmation.resolveNodes(builder.getState()).forEach(node -> recordStop(builder, node));
+          confirmation.resolveNodes(builder.getState()).forEach(node -> confirmStop(builder, node));
       case RecordShutdownRequest(BootSummary summary) -> {
         NodeInfo node = builder.getState().findProcess(sender);
         if (node != null && node.cleanShutdown() == null) {
@@ -391,6 +393,15 @@ final class NodeMembership implements MasterComponent {
             + ", which can still be running. If that process has stopped, run `wulan admin confirm-stopped "
             + registered.name()
             + "`");
+  }
+
+  private void confirmStop(StateBuilder builder, NodeInfo node) {
+    recordStop(builder, node);
+    GrantorTable previous = builder.getState().grantors();
+    GrantorTable table = RollbackBarrier.removeNode(previous, node.getId());
+    if (!table.equals(previous)) {
+      builder.applyChange(new StateChange.PutGrantors(table));
+    }
   }
 
   /** The record has no token, so the next process's disk is still compared with other copies. */

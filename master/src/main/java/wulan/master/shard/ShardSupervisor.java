@@ -266,12 +266,13 @@ public final class ShardSupervisor implements MasterComponent {
     ClusterState state = builder.getState();
     for (ShardId shardId : state.listShardIds()) {
       ShardRouting routing = requireNonNull(state.getShard(shardId));
-      if (routing.primaryTerm() > 0) {
-        builder.applyChange(
-            new StateChange.PutShard(
-                shardId,
-                DataLossOverride.skipLostTerms(routing, generation, state.formatVersion())));
-      }
+      // A shard that has not started is put too, which gives it the fence of the rollback.
+      builder.applyChange(
+          new StateChange.PutShard(
+              shardId,
+              routing.primaryTerm() > 0
+                  ? DataLossOverride.skipLostTerms(routing, generation, state.formatVersion())
+                  : routing));
     }
   }
 

@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import wulan.state.ClusterState;
 import wulan.state.lease.RemovalFence;
+import wulan.state.lease.RollbackBarrier;
 import wulan.state.node.NodeInfo;
 import wulan.state.shard.ShardRouting;
 
@@ -41,6 +42,13 @@ public final class RemovedCopies {
 
   /** Describes, for an error message, what must happen before {@link #areFenced} is true. */
   String describeWait(ClusterState state) {
+    List<String> awaitedNames = RollbackBarrier.listOfflineNames(state, 0);
+    if (!awaitedNames.isEmpty()) {
+      return "the nodes "
+          + awaitedNames
+          + " may still answer searches from a state that force-master has discarded. "
+          + RemovalFence.REMEDY;
+    }
     Set<String> nodeNames = new TreeSet<>();
     for (RemovalFence fence : fences) {
       NodeInfo node = state.getNode(fence.nodeId());

@@ -15,6 +15,7 @@ import wulan.runtime.NodeId;
 import wulan.state.ClusterState;
 import wulan.state.index.IndexState;
 import wulan.state.lease.RemovalFence;
+import wulan.state.lease.RollbackBarrier;
 import wulan.state.node.NodeInfo;
 import wulan.state.shard.ShardCopy;
 import wulan.state.shard.ShardRouting;
@@ -31,6 +32,13 @@ public record WriteStalls(int shardCount, List<String> reasons) {
   /** {@code stalledVersion} is that of {@link wulan.coordinator.cluster.ClusterStats}. */
   public static WriteStalls findStalls(
       ClusterState state, Collection<IndexState> indices, long stalledVersion) {
+    List<String> rollbackNames =
+        stalledVersion > 0
+            ? RollbackBarrier.listOfflineNames(state, stalledVersion - 1)
+            : List.of();
+    if (!rollbackNames.isEmpty()) {
+      return describeRollbackStall(state, indices, rollbackNames);
+    }
     Map<NodeId, String> unfencedNames =
         state.nodes().values().stream()
             .filter(node -> mayHoldLease(state, node, stalledVersion))
@@ -76,6 +84,22 @@ public record WriteStalls(int shardCount, List<String> reasons) {
               .formatted(shortCount, formatNames(indexNames)));
     }
     return new WriteStalls(unfencedCount + shortCount, reasons);
+  }
+
+  private static WriteStalls describeRollbackStall(
+      ClusterState state, Collection<IndexState> indices, List<String> nodeNames) {
+    long shardCount =
+        indices.stream()
+            .flatMap(index -> index.shards().stream())
+            .filter(routing -> routing.findActivePrimary(state) != null)
+            .count();
+    return new WriteStalls(
+        (int) shardCount,
+        List.of(
+            ("Writes or refreshes of %d shards time out, because the nodes %s may still answer searches"
+                    + " from a state that force-master has discarded. %s.")
+                .formatted(
+                    shardCount, formatNames(new TreeSet<>(nodeNames)), RemovalFence.REMEDY)));
   }
 
   /** Returns whether {@code node} is offline, and neither its mark nor its stop is confirmed. */

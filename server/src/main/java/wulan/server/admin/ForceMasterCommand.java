@@ -83,6 +83,12 @@ final class ForceMasterCommand implements Callable<Integer> {
           "This master is now the only voter, with state version "
               + version
               + ". Start it with its usual options.");
+      if (lossAccepted) {
+        System.out.println(
+            "Stop all data nodes before you start it, because one that is cut off keeps serving the"
+                + " discarded state. Writes wait until each data node has joined, or until"
+                + " `wulan admin confirm-stopped` or `forget` has named it.");
+      }
     }
     return 0;
   }
