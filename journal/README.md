@@ -55,6 +55,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [Closing idle connections](decisions/idle-connections.md)
 - [Imports and overload](decisions/imports.md)
 - [Independent check of release 0.4.0](decisions/independent-check-of-0.4.0.md)
+- [Independent check of release 0.5.0](decisions/independent-check-of-0.5.0.md)
 - [Independent check of the promises](decisions/independent-check.md)
 - [Analysis components, similarities and hints of real index definitions](decisions/index-definitions.md)
 - [An index format that is searched in place](decisions/index-format.md)
