@@ -7,7 +7,8 @@
 **Fix.** The fault tests run before the other tests with timeouts, and static analysis and the simulator have a lower priority. No test's limit has changed. A failed step prints the failed JavaScript tests and only the nodes' warnings.
 
 Reading the status page for a cause found a bug of its own: after one response of over 3 s, it forgot the described shard and the keyboard's cursor, on which six tests wait. It now hides the description until the node responds.
-That this was CI's failure is a guess. With a fifth of the usual speed, all JavaScript tests passed without the change.
+I guessed that this was CI's failure, but could not reproduce it: with the browser at a fifth of its usual speed, all JavaScript tests passed without the change.
+With the nodes starved too, on about a fifteenth of one core, three tests of `status-page-faults.test.js` timed out, and no other. So one of those is the likelier failure.
 
 **Cost.** CI takes longer, because its two phases no longer overlap.
 
