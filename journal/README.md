@@ -186,11 +186,13 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [The migration's comparison missed unrefreshed documents](bugs/api/comparison-missed-unrefreshed-documents.md)
 - [`+=` replaced a list with a string (S7)](bugs/api/compound-assignment-replaced-a-list.md)
 - [`exists` of the JavaScript client threw for a large document](bugs/api/compressed-response-to-head.md)
+- [A confined credential's scroll took up to 200 times as long](bugs/api/confined-scroll-sorted-by-id.md)
 - [Three decoders dropped a part of a request (V109)](bugs/api/decoders-dropped-input.md)
 - [Updates grew a document until reading it ended the node](bugs/api/documents-grew-without-a-limit.md)
 - [`100 Continue` overtook an earlier response](bugs/api/early-continue.md)
 - [One item's failure failed other items](bugs/api/failures-of-one-item.md)
 - [Java clients could not read some failures](bugs/api/failures-that-clients-cannot-read.md)
+- [A `filter_path` within its limit blocked the request pool](bugs/api/filter-path-blocked-the-request-pool.md)
 - [`filter_path` hid a failed search of an `_msearch`](bugs/api/filter-path-hid-failed-items.md)
 - [A fractional number as a date was truncated](bugs/api/fractional-date-numbers.md)
 - [A get with a `_shards:` preference answered a false 404 (H12)](bugs/api/get-with-a-shard-preference.md)
@@ -206,12 +208,14 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A later mapping refused the update of an existing listing](bugs/api/later-mapping-refused-updates.md)
 - [One long synonym rule ended the masters in turn](bugs/api/long-synonym-rule.md)
 - [An alias filter with `multi_value_mode: median` was stored before the finalization](bugs/api/median-alias-filter-before-finalization.md)
+- [The migration and feed guides lost values and events](bugs/api/migration-guide-lost-hidden-values.md)
 - [The migration guide lost moved and sold listings, and left no way to a feed](bugs/api/migration-lost-moved-listings.md)
 - [The migration's repair reverted newer events of a feed](bugs/api/migration-repair-reverted-newer-events.md)
 - [The documented migration rounded large integers](bugs/api/migration-rounding.md)
 - [`_msearch?search_pipeline=_none` applied the default pipeline (F12)](bugs/api/msearch-ignored-pipeline.md)
 - [An `_mget` waited for each document of an unavailable shard](bugs/api/multi-get-waited-for-each-document-of-a-shard.md)
 - [`must_exist` was satisfied by any one index](bugs/api/must-exist-on-several-indices.md)
+- [A `_source` pattern that nearly matches took a minute](bugs/api/nearly-matching-source-pattern.md)
 - [The state took values that release 0.2.0 cannot use after a rollback](bugs/api/new-values-before-finalization.md)
 - [One request deleted every index](bugs/api/one-request-deleted-every-index.md)
 - [`OPTIONS /_ready` was 200 on a stopping node](bugs/api/options-probe-was-always-ready.md)
@@ -244,6 +248,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A text that ended in half an emoji was not found](bugs/api/truncated-emoji.md)
 - [A regular expression hung every copy of a shard, or left a document unindexed](bugs/api/unbounded-regular-expressions.md)
 - [Returned sources and small bodies were outside the memory budget](bugs/api/uncounted-sources-and-small-bodies.md)
+- [Dynamic templates had no limit](bugs/api/unlimited-dynamic-templates.md)
 - [Half of an emoji became `?` on other nodes (F2)](bugs/api/unpaired-surrogate-became-a-wildcard.md)
 - [The high-level client could not parse `_validate/query`](bugs/api/validation-without-shards.md)
 - [Week patterns were off by up to 8 days, and aggregations ignored `locale`](bugs/api/week-patterns-and-locales.md)
@@ -275,6 +280,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [No master was elected over slow links, or behind a master that only sent](bugs/control-plane/election-livelock.md)
 - [An empty node counted as a lost node's replacement](bugs/control-plane/empty-node-counted-as-a-replacement.md)
 - [Rebalancing never ended on unequal machines](bugs/control-plane/endless-rebalancing.md)
+- [A witness on a full disk stored no mark after an interrupted exchange of equal files](bugs/control-plane/equal-files-hid-the-reserve.md)
 - [Two runs of `force-master` on one backup chose the same term](bugs/control-plane/equal-terms-after-two-rollbacks.md)
 - [`auto_expand_replicas` bypassed the shard limit (C7)](bugs/control-plane/expanded-replicas-bypassed-the-shard-limit.md)
 - [`auto_expand_replicas` counted a node twice, and grew past the copy limit (C10, C7)](bugs/control-plane/expansion-counted-a-node-twice.md)
@@ -291,11 +297,13 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A fuzzy term passed the check of a filtered alias](bugs/control-plane/fuzzy-term-after-a-quotation-mark.md)
 - [The guards of a stop ignored slow marks (M4, C15)](bugs/control-plane/guards-of-a-stop-ignored-slow-marks.md)
 - [Healthy nodes were evicted for their unreachable peers](bugs/control-plane/healthy-nodes-evicted-for-unreachable-pairs.md)
+- [A replacement under a host name counted as proof of a stop](bugs/control-plane/host-name-counted-as-proof-of-a-stop.md)
 - [An index of few shards stayed compact at any size](bugs/control-plane/index-of-few-shards-stayed-compact.md)
 - [An isolated node kept its primaries](bugs/control-plane/isolated-node-kept-its-primaries.md)
 - [The reduction to one master left its own shards red (UC4)](bugs/control-plane/last-master-had-no-clean-shutdown.md)
 - [Late hosts delayed the failover of a zone](bugs/control-plane/late-hosts-delayed-the-failover-of-a-zone.md)
 - [A paused coordinator answered 503 although the masters ran](bugs/control-plane/lease-timeout-expired-in-a-pause.md)
+- [The check for full disks counted masters that are no voters](bugs/control-plane/log-space-counted-former-masters.md)
 - [A lossy link was marked late, or never (R32)](bugs/control-plane/lossy-link-was-marked-late.md)
 - [`force-master` of 0.2.0 chooses a lower term after one of this release](bugs/control-plane/lower-term-after-a-release-rollback.md)
 - [A mapping change of many indices ended the master](bugs/control-plane/mapping-change-of-many-indices.md)
@@ -315,6 +323,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A cluster's only data node skipped its witnesses (R5, R109)](bugs/control-plane/only-data-node-skipped-its-witnesses.md)
 - [The loss of the larger zone stalled writes if another master paused](bugs/control-plane/open-minority-stalled-writes.md)
 - [One broken link and a master outage stopped two of three data nodes](bugs/control-plane/open-witness-behind-a-broken-link.md)
+- [One open lease witness caused two state versions every 10 s](bugs/control-plane/open-witness-caused-state-versions.md)
 - [A partial publication stopped healthy shards (H1, R101)](bugs/control-plane/partial-publication-stopped-healthy-shards.md)
 - [A pause of a host evicted its running nodes](bugs/control-plane/pause-of-a-host-evicted-its-nodes.md)
 - [A paused witness got a message for each commit](bugs/control-plane/paused-witness-got-every-mark.md)
@@ -324,10 +333,12 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [Without a master, a recovery target became a required copy (H3)](bugs/control-plane/recovery-target-was-required-without-a-master.md)
 - ["Three masters become one" lost acknowledged indices (C2)](bugs/control-plane/reduction-to-one-master-lost-changes.md)
 - [A node's reason for refusing the masters vanished between two heartbeats](bugs/control-plane/refusal-of-a-master-vanished.md)
+- [A killed node was marked offline only after the timeout](bugs/control-plane/refused-connection-waited-for-the-timeout.md)
 - [Refused fields stalled the master](bugs/control-plane/refused-fields-stalled-the-master.md)
 - [A master that could not join was elected (C17)](bugs/control-plane/refused-master-was-elected.md)
 - [A large relayed response exhausted a master's heap](bugs/control-plane/relay-out-of-heap.md)
 - [The master sent a message of version 5 before the finalization](bugs/control-plane/renewal-query-before-finalization.md)
+- [The repair of a broken link to the elected master evicted a node](bugs/control-plane/repaired-link-evicted-a-node.md)
 - [Replicas took the slots of primaries (C11)](bugs/control-plane/replicas-took-the-slots-of-primaries.md)
 - [Replies used a half-open connection](bugs/control-plane/replies-used-a-half-open-connection.md)
 - [Requests failed between two state leases](bugs/control-plane/requests-failed-between-two-leases.md)
@@ -368,6 +379,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A change of many indices blocked the master's state loop](bugs/control-plane/validation-blocked-the-state-loop.md)
 - [The WAL history marked a current disk as old after a rollback](bugs/control-plane/wal-history-after-a-rollback.md)
 - [A witness's fence outlived `force-master`](bugs/control-plane/witness-fence-outlived-a-rollback.md)
+- [With closed witnesses, the loss of a zone with all masters ended every lease](bugs/control-plane/zone-with-all-masters-ended-searches.md)
 
 ## bugs/jobs
 
@@ -376,6 +388,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A running batch wrote under the former filter of its alias (R18)](bugs/jobs/batch-wrote-after-its-alias-changed.md)
 - [Reindexes of large documents ended a node at each start (O11)](bugs/jobs/batches-held-uncounted-documents.md)
 - [A bulk item overwrote a later one after the swap of a live reindex](bugs/jobs/bulk-item-overtaken-during-a-swap.md)
+- [Client libraries repeated a partly applied job](bugs/jobs/clients-repeated-a-partly-applied-job.md)
 - [A copy refused the repetition of its last event](bugs/jobs/copy-refused-a-repeated-event.md)
 - [The definitions of a few jobs exhausted the heap (O12)](bugs/jobs/decoded-definitions-exhausted-the-heap.md)
 - [A reindex kept a deleted document whose routing had changed before the upgrade](bugs/jobs/delete-after-a-format-3-move.md)
@@ -404,9 +417,11 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A `knn` job through a filtered alias skipped most matches (O1)](bugs/jobs/knn-job-filtered-after-k.md)
 - [A live reindex failed on routed edits, and misled other jobs](bugs/jobs/live-reindex-edits.md)
 - [A live reindex inferred another type for a dynamic field](bugs/jobs/live-reindex-inferred-another-type.md)
+- [A live reindex inherited too little or too much of a dynamic field](bugs/jobs/live-reindex-inherited-half-a-definition.md)
 - [A version marker ignored edits, and replaced a delete's version](bugs/jobs/markers-of-edited-documents.md)
 - [Parallel slices with `version_type` omitted edited documents](bugs/jobs/markers-of-parallel-slices.md)
 - [A job's matches had the limit of coordinated writes (UJ5)](bugs/jobs/matches-had-the-limit-of-writes.md)
+- [A filtered reindex with `max_docs` left an outdated copy with a 200](bugs/jobs/max-docs-hid-an-outdated-copy.md)
 - [A fuzzy reindex omitted a document that moved within its shard (O5)](bugs/jobs/move-within-a-shard-was-not-reported.md)
 - [A reindex kept two copies of a document that was moved and then deleted](bugs/jobs/moved-and-deleted-document.md)
 - [A job followed the wall clock of its new owner](bugs/jobs/new-owner-followed-its-wall-clock.md)
@@ -470,10 +485,11 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [Only the first line of the JVM options took effect](bugs/operations/java-options-on-several-lines.md)
 - [`timeout` ended a job on a healthy shard](bugs/operations/job-timeout-on-a-healthy-shard.md)
 - [`cluster start` waited 10 minutes without naming the cause](bugs/operations/launcher-hid-the-cause-of-its-wait.md)
-- [`cluster start` refuses the real address after an abandoned start (open)](bugs/operations/launcher-refuses-the-real-address.md)
+- [`cluster start` refused the real address after an abandoned start](bugs/operations/launcher-refuses-the-real-address.md)
 - [Served requests wait for many seconds under a lasting shortage of CPU time](bugs/operations/long-waits-under-lasting-starvation.md)
 - [No alert reported a copy that stayed initializing](bugs/operations/no-alert-for-an-unfinished-recovery.md)
 - [A deleted credential still acted](bugs/operations/outdated-authorization.md)
+- [Pooled clients stayed on a node that was cut off](bugs/operations/pooled-clients-stayed-on-a-cut-off-node.md)
 - [Creating a credential revoked another](bugs/operations/replaced-credentials.md)
 - [Small gaps in roles and in escaping](bugs/operations/role-and-escaping-gaps.md)
 - [A script's `randomScore` revealed sequence numbers to a confined credential](bugs/operations/script-hashed-the-sequence-number.md)
@@ -583,6 +599,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [`>b` was text on the default field](bugs/search/comparison-on-the-default-field.md)
 - [The JIT compiler crashed on `SearchFailures.checkFailures`](bugs/search/compiler-crash-in-check-failures.md)
 - [A `composite` aggregation exhausted the heap](bugs/search/composite-keys-not-counted.md)
+- [Concurrent highlights of a large value ended a node](bugs/search/concurrent-highlights-ended-a-node.md)
 - [Scores through a filtered alias disclosed the excluded documents](bugs/search/confined-scores.md)
 - [A `constant_keyword` matched nothing inside `nested` (B105)](bugs/search/constant-keyword-inside-nested.md)
 - [A scroll returned hits after a read block was acknowledged (TC4)](bugs/search/context-ignored-an-acknowledged-block.md)
@@ -594,6 +611,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A cursor repeated a page after an index was created (F11)](bugs/search/cursor-after-a-new-index.md)
 - [An edit of an unrelated field made a cursor repeat the listing (TA3)](bugs/search/cursor-after-an-edit.md)
 - [A cursor with a recency score never advanced (TA2)](bugs/search/cursor-with-a-recency-score.md)
+- [The explanation of a deeply nested query was a 500](bugs/search/deep-explanation-was-a-500.md)
 - [`default_search` was ignored for a field with an `analyzer`](bugs/search/default-search-analyzer.md)
 - [Synonyms and the filter of `knn` ignored the similarity of their field (X4, X8)](bugs/search/default-similarity-in-synonyms-and-filters.md)
 - [A delayed request opened a scroll's context in a restarted node (R107)](bugs/search/delayed-request-reopened-a-context.md)
@@ -602,6 +620,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A dynamic field undid an explicit mapping](bugs/search/dynamic-field-undoes-mapping.md)
 - [Nested facets with empty buckets always got a 429](bugs/search/empty-buckets-exhausted-memory.md)
 - [Searches waited a minute for a frozen node while the masters were down](bugs/search/exhausted-hedge-budget.md)
+- [One phrase with ten synonyms ended every node that had a copy](bugs/search/expanded-phrases-exhausted-the-heap.md)
 - [An explanation ran a script on an excluded document (US5)](bugs/search/explanation-ran-a-guarded-script.md)
 - [An ordinary failover failed harmless searches with a 500](bugs/search/failover-blamed-a-search.md)
 - [`fields` omitted an indexed value, and highlighting it failed the search](bugs/search/fetch-charged-stored-texts-as-requests.md)
@@ -609,11 +628,13 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A field named `wrapper` was decoded as a query](bugs/search/field-named-wrapper.md)
 - [A credential on a filtered alias learned excluded values](bugs/search/filtered-alias-disclosure.md)
 - [A `terms` query on a long `flat_object` path exhausted the heap (L2, L9, L17)](bugs/search/flat-object-terms-exhausted-the-heap.md)
+- [With the filter type `synonym`, a plain `match` missed some synonyms](bugs/search/flat-synonym-continued-another.md)
 - [With the filter type `synonym`, a phrase matched words that were not adjacent](bugs/search/flat-synonym-matched-distant-words.md)
 - [One word of a synonym satisfied `operator: and`](bugs/search/flat-synonym-shared-positions-with-the-text.md)
 - [`format` was ignored on an unmapped field](bugs/search/format-of-an-unmapped-field.md)
 - [A hedge discarded a timely answer](bugs/search/hedge-discarded-a-timely-answer.md)
 - [A hedged opening leaked reader contexts (US1)](bugs/search/hedged-opening-leaked-reader-contexts.md)
+- [The highlight of several values was a 500 after a long one](bugs/search/highlight-after-a-long-value.md)
 - [Two valid searches with highlighting were a 400 (V111)](bugs/search/highlighter-preconditions.md)
 - [Highlighting ignored the timeout and ended nodes](bugs/search/highlighting-escaped-the-heap-guard.md)
 - [Highlights failed on an empty prefix or an empty value](bugs/search/highlights-of-empty-texts.md)
@@ -627,6 +648,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [One invalid value failed every search of an `_msearch`](bugs/search/invalid-value-failed-a-multi-search.md)
 - [An isolated node answered 400 to a sort on a new field](bugs/search/isolated-node-refused-a-new-sort-field.md)
 - [A `knn` search applied an alias filter at the time of its cursor (US4)](bugs/search/knn-applied-an-alias-filter-at-the-time-of-a-cursor.md)
+- [A phrase with many synonyms in a `knn` filter dropped the search's inner hits](bugs/search/knn-filter-dropped-inner-hits.md)
 - [Large searches rejected each other](bugs/search/large-searches-rejected-each-other.md)
 - [The largest accepted requests ended or blocked a node of 256 MB](bugs/search/largest-requests-ended-a-small-node.md)
 - [The wait for the state lease extended a write's timeout](bugs/search/lease-wait-extended-a-write-timeout.md)
@@ -664,6 +686,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A phrase lost its best hits if a term was indexed twice at one position (X2)](bugs/search/phrase-with-a-repeated-term.md)
 - [A phrase with many synonyms missed its own text](bugs/search/phrase-with-many-synonyms.md)
 - [A phrase of five words with synonyms exceeded the clause limit](bugs/search/phrase-with-synonyms-exceeded-the-clause-limit.md)
+- [Phrases missed texts whose indexed synonyms share positions](bugs/search/phrases-at-shared-positions.md)
 - [A `prefix` of several words missed in a `search_as_you_type` field (F14)](bugs/search/prefix-of-several-words.md)
 - [A promoted hit returned after its promotion had ended (US7)](bugs/search/promoted-hit-returned-after-its-promotion.md)
 - [A promoted hit was missing from its own group (TA9)](bugs/search/promoted-hit-with-an-empty-group.md)
@@ -677,6 +700,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A required word became optional if one of its synonyms was a stop word (B101)](bugs/search/required-word-became-optional.md)
 - [An ordinary facet passed the response limit and lost shards](bugs/search/response-limit-dropped-shards.md)
 - [A bound was not converted as the stored value is](bugs/search/rounded-and-infinite-bounds.md)
+- [A saved `simple_query_string` on no mapped field filled the heap](bugs/search/saved-query-string-on-no-field-filled-the-heap.md)
 - [A saved search on an unmapped or a metadata field was accepted (F7)](bugs/search/saved-search-named-unmapped-field.md)
 - [New refusals failed a reindex of saved searches, and a percolation of many listings (UA4)](bugs/search/saved-searches-blocked-a-reindex.md)
 - [A nested query lost its matches after a failed script](bugs/search/scorer-after-a-failed-script.md)
@@ -694,12 +718,16 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [Searches outlasted their timeout](bugs/search/searches-outlasted-their-timeout.md)
 - [A search of a shard beyond the block cache was a 400, and a merge kept all its blocks](bugs/search/shard-beyond-the-block-cache-was-refused.md)
 - [`_shard_doc` exceeded the precision of JavaScript](bugs/search/shard-doc-above-double-precision.md)
+- [With `shingle` or `unique` after indexed synonyms, a phrase missed a text that contains it](bugs/search/shingle-or-unique-after-synonyms.md)
 - [A short `simple_pattern` ended nodes (F9)](bugs/search/simple-pattern-without-a-bound.md)
+- [The hits of a sloppy phrase depended on another document of the segment](bugs/search/sloppy-phrase-depended-on-another-document.md)
+- [The slow-query log blocked the HTTP loop](bugs/search/slow-query-log-blocked-the-http-loop.md)
 - [The slow-query log printed the client's names (S17)](bugs/search/slow-query-log-printed-client-names.md)
 - [Small shards were not searched exactly by `knn` (F4)](bugs/search/small-shards-were-not-exact.md)
 - [Small wrong answers of queries, aggregations, mappings and templates](bugs/search/small-wrong-answers.md)
 - [A sort on a new field lost shards (TC5)](bugs/search/sort-on-a-new-field-lost-shards.md)
 - [A source filter dropped the empty elements of an unrelated array (TA4)](bugs/search/source-filter-dropped-empty-elements.md)
+- [A search that overflowed the stack broke the tail of a shard](bugs/search/stack-overflow-broke-a-tail.md)
 - [A stack overflow ended a node, or kept a shard from opening](bugs/search/stack-overflow-ended-a-node.md)
 - [A get omitted a stored field that its document had added](bugs/search/stored-field-of-a-new-mapping.md)
 - [`stored_fields` returned other values than the mapping indexes](bugs/search/stored-fields-differed-from-the-index.md)
@@ -721,6 +749,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [Five kinds of search state were in no budget (L4, L5, L7, L8, L12)](bugs/search/uncounted-memory-of-searches.md)
 - [The unmapped fields of a listing made a valid saved search fail the percolation](bugs/search/unmapped-fields-exceeded-the-clause-limit.md)
 - [Readers that a scroll never used stayed open for four minutes](bugs/search/unused-readers-of-a-scroll.md)
+- [`fvh` marked nothing for a sloppy phrase with indexed synonyms](bugs/search/vector-highlighter-missed-a-phrase.md)
 - [The sort value of a missing integer changed between pages (US2, US3, US6)](bugs/search/widened-sort-changed-between-pages.md)
 - [Word lists kept byte order marks, line ends and comments](bugs/search/word-lists-as-lines.md)
 - [The sign of a zero extreme varied, and an empty pattern matched nothing](bugs/search/zero-extremes-and-the-empty-pattern.md)
@@ -772,6 +801,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [A restore silently omitted a complete index](bugs/snapshots/restore-omitted-a-complete-index.md)
 - [A failed restore lost the closed index](bugs/snapshots/restore-onto-a-closed-index.md)
 - [A restore ignored the size of its shards](bugs/snapshots/restore-placement-by-size.md)
+- [A restore onto a closed index refused a later alias with a fuzzy filter](bugs/snapshots/restore-refused-a-fuzzy-alias.md)
 - [A restore reported success although a shard was lost](bugs/snapshots/restore-result-of-a-lost-shard.md)
 - [A restore reported an index as restored that was still the closed one](bugs/snapshots/restore-result-of-a-pending-replacement.md)
 - [A restore of the global state undid a drain](bugs/snapshots/restore-undid-a-drain.md)
@@ -853,6 +883,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 
 - [A test of heap allocation failed on two cores](bugs/tests/allocation-test-on-two-cores.md)
 - [A bound on a reindex's duplicates depended on the seed](bugs/tests/bound-on-duplicates-depended-on-the-seed.md)
+- [CI starved its own tests](bugs/tests/ci-starved-its-own-timeouts.md)
 - [The fault tests' nodes did not load their class data archive](bugs/tests/class-data-archive-refused.md)
 - [A test of corruption passed on a timeout](bugs/tests/corruption-test-accepted-a-timeout.md)
 - [The simulator required liveness outside the promises](bugs/tests/false-liveness-failures.md)

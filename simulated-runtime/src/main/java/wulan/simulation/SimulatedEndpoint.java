@@ -89,6 +89,11 @@ final class SimulatedEndpoint implements Network {
   }
 
   @Override
+  public boolean hasMoved(NodeAddress address) {
+    return network.hasMoved(address);
+  }
+
+  @Override
   public int getFormatVersion() {
     return process.getFormat().getVersion();
   }

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeIdentity;
@@ -45,6 +46,7 @@ public final class SimulatedNetwork {
 
   private record Direction(NodeAddress source, NodeAddress destination) {}
 
+  private final Set<NodeAddress> movedAddresses = new TreeSet<>();
   private final Simulation simulation;
   private final Set<Direction> blockedDirections = new HashSet<>();
   private final List<Filter> filters = new ArrayList<>();
@@ -56,6 +58,15 @@ public final class SimulatedNetwork {
 
   SimulatedNetwork(Simulation simulation) {
     this.simulation = simulation;
+  }
+
+  /** Makes every process see the host name of {@code address} at a new IP address. */
+  public void moveHostName(NodeAddress address) {
+    movedAddresses.add(address);
+  }
+
+  boolean hasMoved(NodeAddress address) {
+    return movedAddresses.contains(address);
   }
 
   public void setConditions(Conditions newConditions) {

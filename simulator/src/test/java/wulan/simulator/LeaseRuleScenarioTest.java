@@ -311,8 +311,8 @@ class LeaseRuleScenarioTest {
   }
 
   /**
-   * Rule 7. To the master, this history equals one in which the host name has moved to another
-   * machine, while the former process gives the island its majority.
+   * Rule 7. To the master, this history equals one in which the former process still runs, and
+   * gives the island its majority.
    */
   @Test
   void emptyNodeUnderTheHostNameOfAWitnessDoesNotReportForIt() {
@@ -321,6 +321,7 @@ class LeaseRuleScenarioTest {
     SimulatedNode replaced = otherNodes.getLast();
     fixture.isolateNodes(List.of(replica, otherNodes.getFirst()));
     wipeNode(replaced);
+    fixture.network.moveHostName(replaced.getAddress());
     replaced.startNode();
 
     var write = fixture.startWrite(primary);

@@ -73,6 +73,11 @@ public final class CrossLoopNetwork implements Network {
   }
 
   @Override
+  public boolean hasMoved(NodeAddress address) {
+    return network.hasMoved(address);
+  }
+
+  @Override
   public int getFormatVersion() {
     return network.getFormatVersion();
   }

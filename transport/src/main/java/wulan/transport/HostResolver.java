@@ -48,6 +48,7 @@ final class HostResolver {
     private @Nullable CompletableFuture<SocketAddress> runningLookup;
     private long lookupStartNanos;
     private boolean declared;
+    private boolean moved;
 
     /** The process at this address for which a prefetch is queued or has succeeded. */
     private @Nullable NodeIdentity prefetchedPeer;
@@ -76,6 +77,7 @@ final class HostResolver {
 
     synchronized void addCandidate(InetAddress ipAddress) {
       SocketAddress candidate = new InetSocketAddress(ipAddress, address.port());
+      detectMove(candidate);
       if (lastResult == null) {
         lastResult = candidate;
       } else if (!candidate.equals(lastResult)) {
@@ -98,6 +100,7 @@ final class HostResolver {
       SocketAddress usableResult;
       synchronized (this) {
         runningLookup = null;
+        detectMove(result);
         lastResult = isUnresolved(result) ? lastResult : result;
         usableResult = lastResult == null ? result : lastResult;
       }
@@ -116,8 +119,17 @@ final class HostResolver {
       if (isUnresolved(result)) {
         prefetchedPeer = null;
       } else {
+        detectMove(result);
         lastResult = result;
       }
+    }
+
+    private void detectMove(SocketAddress result) {
+      moved |= lastResult != null && !isUnresolved(result) && !result.equals(lastResult);
+    }
+
+    synchronized boolean hasMoved() {
+      return moved;
     }
 
     synchronized boolean isDeclared() {
@@ -193,6 +205,12 @@ final class HostResolver {
           }
         });
     return ipAddresses;
+  }
+
+  /** Address translation between the nodes can look like a move. */
+  boolean hasMoved(NodeAddress address) {
+    Entry entry = entries.get(address);
+    return entry != null && entry.hasMoved();
   }
 
   /** Returns whether a node has declared {@code address} as its own, so that it is no alias. */

@@ -163,6 +163,11 @@ public final class LaneNetwork implements Network {
   }
 
   @Override
+  public boolean hasMoved(NodeAddress address) {
+    return resolver.hasMoved(address);
+  }
+
+  @Override
   public int getFormatVersion() {
     return format.getVersion();
   }

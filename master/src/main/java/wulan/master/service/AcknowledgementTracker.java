@@ -20,6 +20,7 @@ import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
+import wulan.runtime.network.Network;
 import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
 
@@ -40,6 +41,7 @@ final class AcknowledgementTracker {
   private record Waiter(long version, long deadlineNanos, Callback<Unit> callback) {}
 
   private final Scheduler scheduler;
+  private final Network network;
   private final NodeProgressTable nodeProgress;
   private final RevocationBarrier barrier;
   private final Queue<Waiter> waiters = createWaiterQueue();
@@ -59,8 +61,10 @@ final class AcknowledgementTracker {
   private long awaitedSinceNanos;
   private volatile long stalledVersion;
 
-  AcknowledgementTracker(Scheduler scheduler, Publisher publisher, NodeProgressTable nodeProgress) {
+  AcknowledgementTracker(
+      Scheduler scheduler, Network network, Publisher publisher, NodeProgressTable nodeProgress) {
     this.scheduler = scheduler;
+    this.network = network;
     this.nodeProgress = nodeProgress;
     this.barrier = new RevocationBarrier(publisher::getAppliedVersion);
   }
@@ -83,7 +87,7 @@ final class AcknowledgementTracker {
   /** {@code newState} was committed at {@code commitNanos}, and heartbeat replies now name it. */
   void handleCommit(ClusterState newState, long commitNanos) {
     if (newState.nodes() != state.nodes()) {
-      replacedNodes = NodeMembership.findStoppedNodes(newState);
+      replacedNodes = NodeMembership.findStoppedNodes(newState, network);
     }
     state = newState;
     addBounded(unpublishedCommits, new Commit(state.version(), commitNanos));

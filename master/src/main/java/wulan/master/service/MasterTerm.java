@@ -119,10 +119,14 @@ final class MasterTerm implements MasterContext {
     credentialDeletions = new CredentialDeletions(committed.getState());
     publisher = new Publisher(runtime, committed, dependencies.otherMasters());
     acknowledgements =
-        new AcknowledgementTracker(scheduler, publisher, dependencies.nodeProgress());
+        new AcknowledgementTracker(
+            scheduler, lane.network(), publisher, dependencies.nodeProgress());
     membership =
         new NodeMembership(
-            scheduler, dependencies.nodeProgress(), dependencies.startedAsSoleVoter());
+            scheduler,
+            lane.network(),
+            dependencies.nodeProgress(),
+            dependencies.startedAsSoleVoter());
     slowNodeDetector = new SlowNodeDetector(this);
   }
 

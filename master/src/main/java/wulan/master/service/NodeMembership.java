@@ -20,6 +20,7 @@ import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.WulanException;
+import wulan.runtime.network.Network;
 import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
 import wulan.state.MasterRequest;
@@ -55,6 +56,7 @@ final class NodeMembership implements MasterComponent {
   private static final long CLAIM_RETENTION_NANOS = Nanos.ofSeconds(60);
 
   private final Scheduler scheduler;
+  private final Network network;
   private final NodeProgressTable nodeProgress;
   private final Map<NodeId, Suspicion> suspicions = new TreeMap<>();
 
@@ -77,8 +79,13 @@ final class NodeMembership implements MasterComponent {
    * {@code startedAsSoleVoter} implies that this master is elected at a new address only with an
    * operator's confirmation, or without another node that depends on it.
    */
-  NodeMembership(Scheduler scheduler, NodeProgressTable nodeProgress, boolean startedAsSoleVoter) {
+  NodeMembership(
+      Scheduler scheduler,
+      Network network,
+      NodeProgressTable nodeProgress,
+      boolean startedAsSoleVoter) {
     this.scheduler = scheduler;
+    this.network = network;
     this.nodeProgress = nodeProgress;
     this.startedAsSoleVoter = startedAsSoleVoter;
   }
@@ -96,11 +103,11 @@ final class NodeMembership implements MasterComponent {
 
   /**
    * Returns the replaced nodes whose process has certainly ended, because another has bound its
-   * port. A host name can instead have moved to another machine.
+   * port. That does not hold for a host name that has moved to another machine.
    */
-  static Set<NodeId> findStoppedNodes(ClusterState state) {
+  static Set<NodeId> findStoppedNodes(ClusterState state, Network network) {
     Set<NodeId> nodeIds = findReplacedNodes(state);
-    nodeIds.removeIf(id -> !requireNonNull(state.getNode(id)).getAddress().namesOneMachine());
+    nodeIds.removeIf(id -> network.hasMoved(requireNonNull(state.getNode(id)).getAddress()));
     return nodeIds;
   }
 
@@ -231,7 +238,7 @@ final class NodeMembership implements MasterComponent {
     ClusterState state = builder.getState();
     NodeInfo node = requireNonNull(state.getNode(nodeId));
     return state.grantors().listsOtherAddress(node.identity())
-        || (!node.getAddress().namesOneMachine()
+        || (network.hasMoved(node.getAddress())
             && node.cleanShutdown() == null
             && (state.grantors().listsNode(nodeId) || mayHoldLease(builder.getBaseState(), node)));
   }

@@ -46,6 +46,9 @@ public interface Network {
   /** Announces that no node of the cluster has {@code address}, so it can become an alias. */
   default void unregisterAddress(NodeAddress address) {}
 
+  /** Returns whether this process has seen the host name of {@code address} at two IP addresses. */
+  boolean hasMoved(NodeAddress address);
+
   /** Returns the format version in which this node encodes messages. */
   int getFormatVersion();
 

@@ -13,11 +13,6 @@ public record NodeAddress(String host, int port) implements Comparable<NodeAddre
     return new NodeAddress(text.substring(0, colonIndex).strip(), Integer.parseInt(portText));
   }
 
-  /** Returns false for a host name, which a name server can move to another machine. */
-  public boolean namesOneMachine() {
-    return host.equals("localhost") || host.contains(":") || host.matches("[\\d.]+");
-  }
-
   @Override
   public int compareTo(NodeAddress other) {
     int hostOrder = host.compareTo(other.host);
