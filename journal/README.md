@@ -303,6 +303,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [The reduction to one master left its own shards red (UC4)](bugs/control-plane/last-master-had-no-clean-shutdown.md)
 - [Late hosts delayed the failover of a zone](bugs/control-plane/late-hosts-delayed-the-failover-of-a-zone.md)
 - [A paused coordinator answered 503 although the masters ran](bugs/control-plane/lease-timeout-expired-in-a-pause.md)
+- [Cut-off data nodes kept their leases after `force-master`](bugs/control-plane/leases-outlived-a-rollback.md)
 - [The check for full disks counted masters that are no voters](bugs/control-plane/log-space-counted-former-masters.md)
 - [A lossy link was marked late, or never (R32)](bugs/control-plane/lossy-link-was-marked-late.md)
 - [`force-master` of 0.2.0 chooses a lower term after one of this release](bugs/control-plane/lower-term-after-a-release-rollback.md)
@@ -389,6 +390,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [Reindexes of large documents ended a node at each start (O11)](bugs/jobs/batches-held-uncounted-documents.md)
 - [A bulk item overwrote a later one after the swap of a live reindex](bugs/jobs/bulk-item-overtaken-during-a-swap.md)
 - [Client libraries repeated a partly applied job](bugs/jobs/clients-repeated-a-partly-applied-job.md)
+- [A computed `requests_per_second` was refused](bugs/jobs/computed-rate-was-refused.md)
 - [A copy refused the repetition of its last event](bugs/jobs/copy-refused-a-repeated-event.md)
 - [The definitions of a few jobs exhausted the heap (O12)](bugs/jobs/decoded-definitions-exhausted-the-heap.md)
 - [A reindex kept a deleted document whose routing had changed before the upgrade](bugs/jobs/delete-after-a-format-3-move.md)

@@ -22,7 +22,7 @@ No case lost a write or gave a wrong answer, apart from the known issue of R13. 
 | finding | cause |
 |---|---|
 | N22, `facets`: 8 of 10 runs of a large aggregation on heaps of 512 MB got a 500 `request_ended_node_exception`, although no node exited. The other two got the 400 of `http.max_response_size`, as did all three on 0.4.0. | The garbage collector paused the data nodes for up to 4.5 s, and the master marked them offline, in both releases. From reading, `ScatterRound` takes that mark for an exit if the search has reported that it endangers the heap. At a load average of about 30, all three runs got the 400 within 10 s, and no node was marked. |
-| A `requests_per_second` with over 15 decimals, such as `0.022222222222222223`, is a 400 which says that the value must be greater than 0. An adapted script of N56 sent it. | The pattern in `JobRequestParser.parseRate` allows 15 decimals, as in 0.4.0. |
+| A `requests_per_second` with over 15 decimals, such as `0.022222222222222223`, is a 400 which says that the value must be greater than 0. An adapted script of N56 sent it. | The pattern in `JobRequestParser.parseRate` allowed 15 decimals, as in 0.4.0. It is [fixed](../bugs/jobs/computed-rate-was-refused.md). |
 
 ## Cases that show a known issue
 

@@ -110,6 +110,9 @@ public final class SchemaValidator implements IndexValidator {
       new QueryCompiler(index, schemas.getSchema(index), 0).compileQuery(query);
       return null;
     } catch (WulanException refusal) {
+      if (!refusal.getKind().isRequestError()) {
+        throw refusal; // A full heap says nothing about the filter.
+      }
       return refusal.getFailure().reason();
     }
   }

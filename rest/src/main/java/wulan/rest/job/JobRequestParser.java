@@ -119,7 +119,7 @@ record JobRequestParser(RestRequest request, JsonOptions body) {
   /** Returns documents a second, or infinity. */
   static double parseRate(String text) {
     double rate =
-        text.matches("\\d{1,15}(\\.\\d{1,15})?([eE][-+]?\\d{1,2})?") ? Double.parseDouble(text) : 0;
+        text.matches("\\d{1,15}(\\.\\d{1,30})?([eE][-+]?\\d{1,2})?") ? Double.parseDouble(text) : 0;
     if (rate == 0 && !text.matches("-1(\\.0+)?")) {
       throw WulanException.createIllegalArgument(
           "[requests_per_second] must be a number greater than 0, or -1 to disable throttling, but was ["
