@@ -132,6 +132,7 @@ class LeaseKnownIssuesTest {
     fixture.isolateNodes(List.of(fixture.replica, fixture.otherNodes.getFirst()));
     replaced.getMachine().killProcess();
     replaced.getMachine().replaceDisk(copiedDisk);
+    fixture.network.moveHostName(replaced.getAddress());
     replaced.startNode();
 
     WriteCall write = fixture.startWrite(fixture.primary);
