@@ -285,6 +285,13 @@ class ConfinedCredentialTest extends SecureClusterFixture {
     JsonNode scroll = sendRequest(key, "POST", path + "?scroll=1m", "{\"sort\":\"_doc\"}").body();
     assertThat(scroll.findValues("sort")).isEmpty();
     assertThat(scroll.findValuesAsText("_id")).containsExactlyInAnyOrder("a", "b", "c");
+    String unscorable =
+        "{'sort':'_doc','query':{'script_score':{'query':{'match_all':{}},'script':'-1'}}}";
+    assertThat(
+            sendRequest(key, "POST", path + "?scroll=1m", unscorable.replace('\'', '"'))
+                .body()
+                .findValuesAsText("_id"))
+        .hasSize(3);
     assertThat(sendRequest(key, "POST", path, "{\"sort\":\"_doc\"}").body().findValues("sort"))
         .hasToString("[[\"a\"], [\"b\"], [\"c\"]]");
     JsonNode page =

@@ -50,32 +50,38 @@ final class InheritedTypes {
       return request;
     }
     JsonNode patch = request.patch().deepCopy();
-    List<String> pointPrefixes = new ArrayList<>();
+    List<String> replacedPrefixes = new ArrayList<>();
     for (Map.Entry<String, JsonNode> entry : patch.path("properties").properties()) {
       FieldMapping field = source.getField(entry.getKey());
       if (field != null && !field.multiField() && canHoldScalar(field)) {
-        entry.setValue(
+        JsonNode definition =
             selectDefinition(
                 source,
                 field,
                 entry.getValue(),
                 describeInference(source.root(), field),
-                describeInference(destination.mapping().root(), field)));
-        if (getType(entry.getValue()) == FieldType.GEO_POINT) {
-          pointPrefixes.add(field.path() + ".");
+                describeInference(destination.mapping().root(), field));
+        if (!definition.equals(entry.setValue(definition))) {
+          replacedPrefixes.add(field.path() + ".");
         }
       }
     }
-    // A point that was inferred as an object has brought its coordinates as fields.
+    // A value that was inferred as an object has brought its members as fields.
     patch
         .path("properties")
         .properties()
-        .removeIf(entry -> pointPrefixes.stream().anyMatch(entry.getKey()::startsWith));
+        .removeIf(entry -> replacedPrefixes.stream().anyMatch(entry.getKey()::startsWith));
     return new PutMappingRequest(request.indices(), patch, true);
   }
 
   private static boolean canHoldScalar(FieldMapping field) {
     return !field.type().isContainer() || !field.getBoolean("enabled", true);
+  }
+
+  private static boolean canHoldObject(FieldMapping field) {
+    return field.type() == FieldType.GEO_POINT
+        || field.type().isContainer()
+        || field.getBoolean("ignore_malformed", false);
   }
 
   private static @Nullable Mapping findSourceMapping(ClusterState state, IndexMetadata index) {
@@ -96,7 +102,7 @@ final class InheritedTypes {
       Inference source,
       Inference destination) {
     FieldType inferredType = getType(inferred);
-    if (inferredType.isContainer() && field.type() != FieldType.GEO_POINT) {
+    if (inferredType.isContainer() && !canHoldObject(field)) {
       return inferred;
     }
     if (source.equals(destination)) {

@@ -102,13 +102,15 @@ public record WriteStalls(int shardCount, List<String> reasons) {
                     shardCount, formatNames(new TreeSet<>(nodeNames)), RemovalFence.REMEDY)));
   }
 
-  /** Returns whether {@code node} is offline, and neither its mark nor its stop is confirmed. */
+  /**
+   * Returns whether {@code node} is offline, and neither its mark nor its stop is confirmed. Only
+   * the master knows whether a successor at its address proves a stop.
+   */
   private static boolean mayHoldLease(ClusterState state, NodeInfo node, long stalledVersion) {
     return stalledVersion > 0
         && !node.online()
         && node.cleanShutdown() == null
-        && node.statusVersion() >= stalledVersion
-        && !node.hasEmptyDisk(state);
+        && node.statusVersion() >= stalledVersion;
   }
 
   /** An in-sync copy on an offline node gets its fence at the next write. */

@@ -36,18 +36,25 @@ final class TermDisclosure {
 
   /**
    * Returns {@code body} with {@code _id} in place of the sort key {@code _doc}. Clients select
-   * that key for any stable order, and its values are sequence numbers. A scroll has a stable order
-   * without a sort, so it loses a sole ascending key, and need not compare IDs for each page.
+   * that key for any stable order, and its values are sequence numbers. A scroll that needs no
+   * scores gets equal scores instead, which keep that order and spare it a comparison of IDs for
+   * each page.
    */
   static SearchBody replaceDocOrder(SearchBody body, boolean isScroll) {
     HitsRequest hits = body.hits();
     if (hits.sort().stream().noneMatch(SortKey.Doc.class::isInstance)) {
       return body;
     }
-    boolean dropsSort = isScroll && hits.sort().size() == 1 && !hits.sort().getFirst().descending();
+    if (isScroll
+        && hits.sort().equals(List.of(new SortKey.Doc(false)))
+        && !hits.trackScores()
+        && body.minScore() == null
+        && body.composition() == null) {
+      return body.withQuery(new Query.ConstantScore(body.query()))
+          .withHits(new HitsRequest(hits.from(), hits.size(), List.of(), false, hits.fetch()));
+    }
     List<SortKey> sort =
         hits.sort().stream()
-            .filter(_ -> !dropsSort)
             .map(
                 key ->
                     key instanceof SortKey.Doc
