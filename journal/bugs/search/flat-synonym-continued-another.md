@@ -5,9 +5,13 @@
 **Cause.** That filter puts the further words of a synonym at the next positions. If a token spans several positions, a query follows the paths through these tokens, and those continue a short synonym with the rest of a longer one.
 The tester's trigger was the extension of the text's last word. A text of three words with a synonym of two has the same paths, also in the middle of a query.
 
-**Fix.** Whenever the tokens have unequal alternatives, the query reads the filter as a `synonym_graph`, as phrases and `operator: and` already did.
+**Fix.** Whenever the tokens have unequal alternatives, the query also reads the filter as a `synonym_graph`, as phrases and `operator: and` already did, and takes the higher score.
 Omitting the extension was rejected: it fixes only the first trigger, and a prefix would then apply to the last word of a synonym instead of the text's.
 
-**Cost.** Such a text is analyzed once more (not measured).
+**The first fix was worse than the bug.** It replaced the tokens by the graph, and a second tester found that `sepeda gunung tv` then missed "sepeda lipat", because the graph requires all words of a rule.
+That tester also showed that a second synonym filter or a delimiter filter garbles the graph, which phrases and `operator: and` had used since an earlier fix of this release.
+A text into whose synonyms such a filter inserts positions is now read as in release 0.4.0, and keeps that release's extra hits.
 
-**Test.** `OwnTextTest.findsEachAlternativeOfAFlatSearchSynonym`.
+**Cost.** Such a text is analyzed once more, and has twice the clauses. Each later filter of those kinds takes two more analyses. Not measured.
+
+**Tests.** In `OwnTextTest`: `findsEachAlternativeOfAFlatSearchSynonym`, `findsATitleWithOneWordOfAFlatSearchSynonym` and `findsTheSynonymsOfTwoFlatFiltersThatShareAWord`.

@@ -172,6 +172,25 @@ final class ChainAnalyzer extends Analyzer {
         this::withTokenFilters);
   }
 
+  /** Returns the indices of the filters that follow synonyms, and can insert positions. */
+  List<Integer> listInsertingFiltersAfterSynonyms() {
+    List<Integer> indices = new ArrayList<>();
+    boolean followsSynonyms = false;
+    for (int index = 0; index < tokenFilters.size(); index++) {
+      Stage<TokenStream> stage = tokenFilters.get(index);
+      if (followsSynonyms && (addsSynonyms(stage) || stage.type().startsWith("word_delimiter"))) {
+        indices.add(index);
+      }
+      followsSynonyms |= addsSynonyms(stage);
+    }
+    return indices;
+  }
+
+  /** Returns this analyzer with only its first {@code filterCount} token filters. */
+  ChainAnalyzer limitFilters(int filterCount) {
+    return getSubchain(List.copyOf(tokenFilters.subList(0, filterCount)));
+  }
+
   /** Returns whether a {@code synonym} filter has a synonym of several words. */
   boolean hasFlatPhrases() {
     return tokenFilters.stream().anyMatch(ChainAnalyzer::hasFlatPhrases);

@@ -86,13 +86,7 @@ public final class TokenGraph {
   /** Analyzes {@code text} for a query in which only the terms of a synonym have to be adjacent. */
   public static TokenGraph analyzeText(
       Analyzer analyzer, Analyzer indexAnalyzer, String field, String text) {
-    TokenGraph graph = readTokens(analyzer, indexAnalyzer, field, text, false);
-    // A path through the tokens of a synonym filter can continue one synonym with another.
-    TokenGraph synonymGraph =
-        graph.hasUnequalAlternatives
-            ? findSynonymGraph(analyzer, indexAnalyzer, field, text, false)
-            : null;
-    return synonymGraph == null ? graph : synonymGraph;
+    return readTokens(analyzer, indexAnalyzer, field, text, false);
   }
 
   /**
@@ -109,7 +103,8 @@ public final class TokenGraph {
   /**
    * Analyzes {@code text} as if each {@code synonym} filter were a {@code synonym_graph}. The
    * former puts the further words of a synonym at the positions of the text's next words, so that
-   * either satisfies a query. Returns null if the text has no such synonym.
+   * either satisfies a query. Returns null if the text has no such synonym, or if a later filter
+   * garbles that graph.
    */
   public static @Nullable TokenGraph findSynonymGraph(
       Analyzer analyzer, Analyzer indexAnalyzer, String field, String text, boolean isPhrase) {
@@ -122,7 +117,24 @@ public final class TokenGraph {
         isPhrase
             ? analyzePhrase(variant, indexAnalyzer, field, text)
             : analyzeText(variant, indexAnalyzer, field, text);
-    return graph.hasSynonyms && graph.hasLongTokens && graph.hasUnequalAlternatives ? graph : null;
+    return graph.hasSynonyms
+            && graph.hasLongTokens
+            && graph.hasUnequalAlternatives
+            && !insertsAmongSynonyms(variant, field, text)
+        ? graph
+        : null;
+  }
+
+  /** A filter that inserts positions does not extend the alternatives that span them. */
+  private static boolean insertsAmongSynonyms(ChainAnalyzer chain, String field, String text) {
+    for (int filterIndex : chain.listInsertingFiltersAfterSynonyms()) {
+      TokenGraph input = analyzeDocument(chain.limitFilters(filterIndex), field, text);
+      TokenGraph output = analyzeDocument(chain.limitFilters(filterIndex + 1), field, text);
+      if (input.hasSynonyms && output.termsByPosition.size() > input.termsByPosition.size()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the tokens of {@code analyzer} as an index receives them, without placeholders. */

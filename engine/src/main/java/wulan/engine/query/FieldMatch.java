@@ -233,6 +233,10 @@ class FieldMatch {
     if (!isPhrase && !options.requiresAllTerms() && options.minimumShouldMatch() == null) {
       return null;
     }
+    return findGraphReading(analyzer, text, isPhrase);
+  }
+
+  private @Nullable TokenGraph findGraphReading(Analyzer analyzer, String text, boolean isPhrase) {
     return runAnalysis(
         () ->
             TokenGraph.findSynonymGraph(
@@ -292,7 +296,30 @@ class FieldMatch {
 
   private @Nullable Query findBooleanQuery(Analyzer analyzer, String text, boolean endsWithPrefix) {
     TokenGraph synonymGraph = findSynonymGraph(analyzer, text, false);
-    TokenGraph graph = synonymGraph == null ? analyzeText(analyzer, text, false) : synonymGraph;
+    if (synonymGraph != null) {
+      return findBooleanQuery(analyzer, text, synonymGraph, false, endsWithPrefix);
+    }
+    TokenGraph graph = analyzeText(analyzer, text, false);
+    Query query = findBooleanQuery(analyzer, text, graph, options.synonymPhrases(), endsWithPrefix);
+    // A path through the tokens of a synonym filter can continue one synonym with another. The
+    // graph has the right paths, but would require all words of a rule that the text matches.
+    TokenGraph paths =
+        graph.hasUnequalAlternatives() ? findGraphReading(analyzer, text, false) : null;
+    Query pathQuery =
+        paths == null
+            ? null
+            : findBooleanQuery(analyzer, text, paths, options.synonymPhrases(), endsWithPrefix);
+    return query == null || pathQuery == null
+        ? query
+        : new DisjunctionMaxQuery(List.of(query, pathQuery), 0);
+  }
+
+  private @Nullable Query findBooleanQuery(
+      Analyzer analyzer,
+      String text,
+      TokenGraph graph,
+      boolean usesPhrases,
+      boolean endsWithPrefix) {
     NavigableMap<Integer, List<BytesRef>> termsByPosition = graph.getTermsByPosition();
     if (termsByPosition.isEmpty()) {
       return null;
@@ -309,7 +336,7 @@ class FieldMatch {
       return createGraphQuery(
           graph,
           document,
-          synonymGraph == null && options.synonymPhrases() && field.getMapping().hasPositions(),
+          usesPhrases && field.getMapping().hasPositions(),
           createPrefix,
           getOperator());
     }

@@ -407,6 +407,44 @@ class OwnTextTest {
   }
 
   @Test
+  void findsATitleWithOneWordOfAFlatSearchSynonym() throws IOException {
+    ObjectNode definition = createDefinition(List.of(), List.of("flat"), "text");
+    setFlatRules(definition, "sepeda gunung, mountain bike", "tv, television set");
+    try (LocalIndices indices = createIndices("word", definition, List.of("sepeda lipat"))) {
+      assertThat(listIds(runSearch(indices, QUERIES.get(3).formatted("sepeda gunung tv"))))
+          .containsExactly("sepeda lipat");
+    }
+  }
+
+  @Test
+  void findsTheSynonymsOfTwoFlatFiltersThatShareAWord() throws IOException {
+    try (LocalIndices indices = createIndicesWithTwoFlatFilters()) {
+      for (String query : List.of(QUERIES.get(0), QUERIES.get(3), QUERIES.get(4))) {
+        assertThat(listIds(runSearch(indices, query.formatted("hp")))).as(query).hasSize(1);
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail("the second word of the synonym has the position of the text's next word")
+  void requiresEachWordAfterTheSynonymsOfTwoFlatFilters() throws IOException {
+    try (LocalIndices indices = createIndicesWithTwoFlatFilters()) {
+      assertThat(listIds(runSearch(indices, QUERIES.get(4).formatted("hp murah")))).isEmpty();
+    }
+  }
+
+  private LocalIndices createIndicesWithTwoFlatFilters() throws IOException {
+    ObjectNode definition = createDefinition(List.of(), List.of("first", "flat"), "text");
+    setFlatRules(definition, "telepon genggam, hp");
+    definition
+        .withObject("/settings/analysis/filter/first")
+        .put("type", "synonym")
+        .putArray("synonyms")
+        .add("hp, ponsel");
+    return createIndices("two", definition, List.of("telepon genggam"));
+  }
+
+  @Test
   void keepsEarlierInnerHitsIfAKnnFilterExceedsTheClauseLimit() {
     ObjectNode definition = createDefinition(List.of(), List.of("graph"), "text");
     ObjectNode properties = definition.withObject("/mappings/properties");
