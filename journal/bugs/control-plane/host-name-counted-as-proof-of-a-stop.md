@@ -10,10 +10,11 @@ A write was then acknowledged, while the cut-off nodes returned the sold listing
 **A first fix failed.** It trusted no host name at all. The simulator's addresses are host names, and 17 of 5,000 seeds then stalled for good, each one that I read after at least half of the witnesses had got empty disks at once. P5 promises a recovery from that without an operator, unless the nodes have moved.
 
 A second tester found that health did not report the resulting stall, because `WriteStalls` had its own copy of the old rule. That copy is deleted.
+A third found that a host with a secondary IP address counted as moved, so sources are now compared only with sources, and lookups with lookups.
 
 **Still open.** The new machine starts from a *copy* of the running node's directory, an IP address itself moves, or the master has restarted since the move, which it keeps only in memory. The former sends the same messages as a restarted pod that keeps its volume and gets a new IP address.
 Treating each such restart as a move would make every crash of most nodes wait for `confirm-stopped`, which P5 forbids. A fix needs an identity of the disk that a copy lacks, in the join and the cluster state, and was not tried.
 
-**Cost.** If so many lease witnesses fail at once that writes stall, an empty replacement at a new IP address, or behind address translation, no longer ends the stall. `confirm-stopped` does.
+**Cost.** If so many lease witnesses fail at once that writes stall, an empty replacement no longer ends the stall if its host name has moved at any time since the master started. `confirm-stopped` does.
 
 **Test.** `LeaseRuleScenarioTest.emptyNodeUnderTheHostNameOfAWitnessDoesNotReportForIt`, and `HostResolverTest`.

@@ -25,3 +25,5 @@ So no rule tells them apart. The command's output and the guide therefore say to
 **Cost.** After a rollback, writes and metadata acknowledgements wait for every data node, so one that does not return needs `confirm-stopped` or `forget`. The error and health say so. Without a rollback, the master scans a few groups more for each report; not measured.
 
 **Tests.** `LeaseVoterChangeTest.forcedMasterAwaitsNodesThatHaveJoinedInDiscardedVersions` and `OperatorRecoveryTest.writesAfterForceMasterWaitForEachDataNode`. `LeaseVoterChangeTest.forcedMasterAwaitsNodesThatItsStateLacks` is expected to fail.
+
+**A second tester** found that an index with a `refresh_interval` did not wait, because its writes skip fences, so cut-off nodes answered stale gets. Its writes now wait while the barrier is listed, and the test in `OperatorRecoveryTest` covers both kinds of index.

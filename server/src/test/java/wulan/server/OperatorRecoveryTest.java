@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The commands that end a wait or give up data, on real nodes. Only node-1 and node-2 hold copies.
@@ -231,10 +232,13 @@ class OperatorRecoveryTest {
   }
 
   /** The restored state has node-2 without a copy and as stopped, but it can have started since. */
-  @Test
-  void writesAfterForceMasterWaitForEachDataNode() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"null", "'1s'"})
+  void writesAfterForceMasterWaitForEachDataNode(String refreshInterval) throws Exception {
     cluster.stopNodeGracefully(2);
     writeListings(1);
+    cluster.sendExpecting(
+        200, "PUT", "/listings/_settings", "{'refresh_interval':" + refreshInterval + "}");
     cluster.stopNodeGracefully(1);
     cluster.stopNode(0);
     assertThat(runForceMaster()).isZero();

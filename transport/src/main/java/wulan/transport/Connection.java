@@ -311,7 +311,7 @@ final class Connection extends ByteToMessageDecoder {
     if (address == null && !closed) {
       address = identity.address();
       if (requireNonNull(channel).remoteAddress() instanceof InetSocketAddress source) {
-        network.resolver.addCandidate(address, source.getAddress());
+        network.resolver.recordSource(address, source.getAddress());
       }
       network.adoptConnection(this, identity);
     } else if (awaitsIdentity) {

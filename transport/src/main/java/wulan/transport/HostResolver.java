@@ -50,6 +50,13 @@ final class HostResolver {
     private boolean declared;
     private boolean moved;
 
+    /**
+     * Each is compared only with its own kind, because they differ on a host with two addresses.
+     */
+    private @Nullable SocketAddress lastLookup;
+
+    private @Nullable InetAddress lastSource;
+
     /** The process at this address for which a prefetch is queued or has succeeded. */
     private @Nullable NodeIdentity prefetchedPeer;
 
@@ -77,7 +84,6 @@ final class HostResolver {
 
     synchronized void addCandidate(InetAddress ipAddress) {
       SocketAddress candidate = new InetSocketAddress(ipAddress, address.port());
-      detectMove(candidate);
       if (lastResult == null) {
         lastResult = candidate;
       } else if (!candidate.equals(lastResult)) {
@@ -125,7 +131,16 @@ final class HostResolver {
     }
 
     private void detectMove(SocketAddress result) {
-      moved |= lastResult != null && !isUnresolved(result) && !result.equals(lastResult);
+      if (!isUnresolved(result)) {
+        moved |= lastLookup != null && !result.equals(lastLookup);
+        lastLookup = result;
+      }
+    }
+
+    synchronized void recordSource(InetAddress source) {
+      moved |= lastSource != null && !source.equals(lastSource);
+      lastSource = source;
+      addCandidate(source);
     }
 
     synchronized boolean hasMoved() {
@@ -187,6 +202,13 @@ final class HostResolver {
     }
   }
 
+  /** Records that the process at {@code address} has connected from {@code source}. */
+  void recordSource(NodeAddress address, InetAddress source) {
+    if (needsLookup(address)) {
+      entries.computeIfAbsent(address, Entry::new).recordSource(source);
+    }
+  }
+
   /** Records that the result {@code failed} has not led to the node at {@code address}. */
   void recordFailure(NodeAddress address, SocketAddress failed) {
     Entry entry = entries.get(address);
@@ -207,7 +229,6 @@ final class HostResolver {
     return ipAddresses;
   }
 
-  /** Address translation between the nodes can look like a move. */
   boolean hasMoved(NodeAddress address) {
     Entry entry = entries.get(address);
     return entry != null && entry.hasMoved();

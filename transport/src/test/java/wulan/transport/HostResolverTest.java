@@ -11,12 +11,13 @@ class HostResolverTest {
   void remembersThatAHostNameHadTwoIpAddresses() {
     HostResolver resolver = new HostResolver(Sockets.TCP);
     NodeAddress address = new NodeAddress("data-0", 9700);
-    resolver.addCandidate(address, InetAddress.ofLiteral("127.0.0.2"));
-    resolver.addCandidate(address, InetAddress.ofLiteral("127.0.0.2"));
+    resolver.addCandidate(address, InetAddress.ofLiteral("127.0.0.9"));
+    resolver.recordSource(address, InetAddress.ofLiteral("127.0.0.2"));
+    resolver.recordSource(address, InetAddress.ofLiteral("127.0.0.2"));
     assertThat(resolver.hasMoved(address)).isFalse();
 
-    resolver.addCandidate(address, InetAddress.ofLiteral("127.0.0.3"));
-    resolver.addCandidate(address, InetAddress.ofLiteral("127.0.0.2"));
+    resolver.recordSource(address, InetAddress.ofLiteral("127.0.0.3"));
+    resolver.recordSource(address, InetAddress.ofLiteral("127.0.0.2"));
 
     assertThat(resolver.hasMoved(address)).isTrue();
   }

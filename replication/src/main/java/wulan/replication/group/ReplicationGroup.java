@@ -17,6 +17,7 @@ import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
 import wulan.state.ClusterState;
+import wulan.state.lease.RollbackBarrier;
 import wulan.state.shard.ShardRouting;
 
 /**
@@ -49,6 +50,7 @@ public final class ReplicationGroup {
 
   private boolean barrierScheduled;
   private boolean closed;
+  private boolean followsRollback;
 
   /** {@code onEstablished} runs once the inherited log is committed, and the copy serves. */
   public ReplicationGroup(
@@ -91,10 +93,11 @@ public final class ReplicationGroup {
 
   /**
    * Returns whether a removed copy may still answer searches that must see every acknowledged
-   * write. The searches of an index with a refresh interval need not.
+   * write. The searches of an index with a refresh interval need not, but after a rollback such a
+   * copy can answer gets too.
    */
   public boolean needsFencing() {
-    return !removedCopies.areFenced() && !store.applier.hasRefreshInterval();
+    return !removedCopies.areFenced() && (followsRollback || !store.applier.hasRefreshInterval());
   }
 
   /** Calls back once {@link #needsFencing} is false. Fails as {@link #awaitCondition} does. */
@@ -146,6 +149,7 @@ public final class ReplicationGroup {
   }
 
   public void applyRouting(ClusterState state, ShardRouting routing) {
+    followsRollback = state.grantors().groups().stream().anyMatch(RollbackBarrier::isBarrier);
     inSync.applyRouting(state, routing);
     streams = inSync.getReplicas().stream().map(this::findOrStartStream).toList();
     updateProgress();
