@@ -230,8 +230,7 @@ class RepositoryIdentityTest {
     // An earlier retention can have created the register, and this snapshot's would overwrite it.
     long generation = openRepository().readRoot().generation();
     TestCluster.waitUntil(() -> register.readContent().content().rootGeneration() >= generation);
-    register.replaceContent(
-        register.readContent(), new RetentionRegister.Content(1, false, 0, List.of()));
+    TestCluster.waitUntil(() -> tryWriteForeignToken(register));
 
     backups.takeSnapshot("backups/wednesday", "cars");
     TestCluster.waitUntil(
@@ -262,6 +261,18 @@ class RepositoryIdentityTest {
                 .at("/snapshots/0/metadata/sm_deletion_time")
                 .asText())
         .isEqualTo("1970-01-01T00:01:00Z");
+  }
+
+  /** Returns false if a retention of the master has written the register in between. */
+  private static boolean tryWriteForeignToken(RetentionRegister register) throws IOException {
+    RetentionRegister.Stored expected = register.readContent();
+    try {
+      register.replaceContent(expected, new RetentionRegister.Content(1, false, 0, List.of()));
+      return true;
+    } catch (IOException conflict) {
+      assertThat(conflict).hasMessageContaining("has changed since it was read");
+      return false;
+    }
   }
 
   private RetentionRegister findRetentionRegister() throws IOException {

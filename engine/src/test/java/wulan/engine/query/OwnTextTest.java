@@ -418,7 +418,7 @@ class OwnTextTest {
 
   @Test
   void findsTheSynonymsOfTwoFlatFiltersThatShareAWord() throws IOException {
-    try (LocalIndices indices = createIndicesWithTwoFlatFilters()) {
+    try (LocalIndices indices = createIndicesWithTwoFlatFilters("telepon genggam")) {
       for (String query : List.of(QUERIES.get(0), QUERIES.get(3), QUERIES.get(4))) {
         assertThat(listIds(runSearch(indices, query.formatted("hp")))).as(query).hasSize(1);
       }
@@ -426,14 +426,14 @@ class OwnTextTest {
   }
 
   @Test
-  @ExpectedToFail("the second word of the synonym has the position of the text's next word")
-  void requiresEachWordAfterTheSynonymsOfTwoFlatFilters() throws IOException {
-    try (LocalIndices indices = createIndicesWithTwoFlatFilters()) {
-      assertThat(listIds(runSearch(indices, QUERIES.get(4).formatted("hp murah")))).isEmpty();
+  @ExpectedToFail("the tokens of two synonym filters have a path with only the first word")
+  void requiresEachWordOfTheSynonymsOfTwoFlatFilters() throws IOException {
+    try (LocalIndices indices = createIndicesWithTwoFlatFilters("telepon")) {
+      assertThat(listIds(runSearch(indices, QUERIES.get(4).formatted("hp")))).isEmpty();
     }
   }
 
-  private LocalIndices createIndicesWithTwoFlatFilters() throws IOException {
+  private LocalIndices createIndicesWithTwoFlatFilters(String title) throws IOException {
     ObjectNode definition = createDefinition(List.of(), List.of("first", "flat"), "text");
     setFlatRules(definition, "telepon genggam, hp");
     definition
@@ -441,7 +441,7 @@ class OwnTextTest {
         .put("type", "synonym")
         .putArray("synonyms")
         .add("hp, ponsel");
-    return createIndices("two", definition, List.of("telepon genggam"));
+    return createIndices("two", definition, List.of(title));
   }
 
   @Test
