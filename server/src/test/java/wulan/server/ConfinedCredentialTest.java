@@ -285,6 +285,14 @@ class ConfinedCredentialTest extends SecureClusterFixture {
     JsonNode scroll = sendRequest(key, "POST", path + "?scroll=1m", "{\"sort\":\"_doc\"}").body();
     assertThat(scroll.findValues("sort")).isEmpty();
     assertThat(scroll.findValuesAsText("_id")).containsExactlyInAnyOrder("a", "b", "c");
+    String scored =
+        "{'sort':'_doc','query':{'match_all':{'boost':3}},'aggs':{'top':{'max':{'script':'_score'}}}}";
+    assertThat(
+            sendRequest(key, "POST", path + "?scroll=1m", scored.replace('\'', '"'))
+                .body()
+                .at("/aggregations/top/value")
+                .asInt())
+        .isEqualTo(3);
     String unscorable =
         "{'sort':'_doc','query':{'script_score':{'query':{'match_all':{}},'script':'-1'}}}";
     assertThat(

@@ -186,11 +186,6 @@ final class ChainAnalyzer extends Analyzer {
     return indices;
   }
 
-  /** Returns this analyzer with only its first {@code filterCount} token filters. */
-  ChainAnalyzer limitFilters(int filterCount) {
-    return getSubchain(List.copyOf(tokenFilters.subList(0, filterCount)));
-  }
-
   /** Returns whether a {@code synonym} filter has a synonym of several words. */
   boolean hasFlatPhrases() {
     return tokenFilters.stream().anyMatch(ChainAnalyzer::hasFlatPhrases);

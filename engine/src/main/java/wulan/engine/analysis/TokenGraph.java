@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -117,10 +118,12 @@ public final class TokenGraph {
         isPhrase
             ? analyzePhrase(variant, indexAnalyzer, field, text)
             : analyzeText(variant, indexAnalyzer, field, text);
+    boolean isIndexedAsGraph =
+        analyzer instanceof ChainAnalyzer chain && chain.isIndexedAs(indexAnalyzer);
     return graph.hasSynonyms
             && graph.hasLongTokens
             && graph.hasUnequalAlternatives
-            && !insertsAmongSynonyms(variant, field, text)
+            && (isIndexedAsGraph || !insertsAmongSynonyms(variant, field, text))
         ? graph
         : null;
   }
@@ -128,13 +131,25 @@ public final class TokenGraph {
   /** A filter that inserts positions does not extend the alternatives that span them. */
   private static boolean insertsAmongSynonyms(ChainAnalyzer chain, String field, String text) {
     for (int filterIndex : chain.listInsertingFiltersAfterSynonyms()) {
-      TokenGraph input = analyzeDocument(chain.limitFilters(filterIndex), field, text);
-      TokenGraph output = analyzeDocument(chain.limitFilters(filterIndex + 1), field, text);
-      if (input.hasSynonyms && output.termsByPosition.size() > input.termsByPosition.size()) {
+      TokenGraph input = analyzeDocument(chain.truncateFilters(filterIndex), field, text);
+      TokenGraph output = analyzeDocument(chain.truncateFilters(filterIndex + 1), field, text);
+      BitSet replacedOffsets = new BitSet();
+      input.tokensByPosition.values().stream()
+          .flatMap(List::stream)
+          .filter(token -> token.isSynonym() && token.startOffset() < token.endOffset())
+          .forEach(token -> replacedOffsets.set(token.startOffset(), token.endOffset()));
+      if (output.countPositions(replacedOffsets) > input.countPositions(replacedOffsets)) {
         return true;
       }
     }
     return false;
+  }
+
+  /** Counts the positions that have a token which starts at one of {@code offsets}. */
+  private long countPositions(BitSet offsets) {
+    return tokensByPosition.values().stream()
+        .filter(tokens -> tokens.stream().anyMatch(token -> offsets.get(token.startOffset())))
+        .count();
   }
 
   /** Returns the tokens of {@code analyzer} as an index receives them, without placeholders. */

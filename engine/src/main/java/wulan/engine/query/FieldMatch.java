@@ -3,8 +3,10 @@ package wulan.engine.query;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -301,17 +303,33 @@ class FieldMatch {
     }
     TokenGraph graph = analyzeText(analyzer, text, false);
     Query query = findBooleanQuery(analyzer, text, graph, options.synonymPhrases(), endsWithPrefix);
-    // A path through the tokens of a synonym filter can continue one synonym with another. The
-    // graph has the right paths, but would require all words of a rule that the text matches.
-    TokenGraph paths =
+    TokenGraph reading =
         graph.hasUnequalAlternatives() ? findGraphReading(analyzer, text, false) : null;
-    Query pathQuery =
-        paths == null
-            ? null
-            : findBooleanQuery(analyzer, text, paths, options.synonymPhrases(), endsWithPrefix);
-    return query == null || pathQuery == null
-        ? query
-        : new DisjunctionMaxQuery(List.of(query, pathQuery), 0);
+    return query == null || reading == null ? query : addLostSynonyms(query, graph, reading);
+  }
+
+  /**
+   * A path through the tokens of a {@code synonym} filter can continue one synonym with another.
+   * {@code reading} has the right paths, but would require all words of a rule that the text
+   * matches, so it only contributes those that {@code flat} lacks.
+   */
+  private Query addLostSynonyms(Query disjunction, TokenGraph flat, TokenGraph reading) {
+    Set<List<@Nullable BytesRef>> knownPaths = new HashSet<>();
+    flat.listSections().forEach(paths -> paths.forEach(path -> knownPaths.add(path.terms())));
+    List<Query> clauses = new ArrayList<>(List.of(disjunction));
+    boolean usesPhrases = options.synonymPhrases() && field.getMapping().hasPositions();
+    for (List<TokenGraph.Path> paths : reading.listSections()) {
+      for (TokenGraph.Path path : paths) {
+        // A text with such a path already matches through a word that is a whole path.
+        boolean isCovered =
+            path.terms().stream()
+                .anyMatch(term -> term != null && knownPaths.contains(List.of(term)));
+        if (!path.isGap() && !isCovered && knownPaths.add(path.terms())) {
+          clauses.add(createSectionQuery(List.of(path), usesPhrases, null));
+        }
+      }
+    }
+    return combineQueries(clauses, Occur.SHOULD);
   }
 
   private @Nullable Query findBooleanQuery(

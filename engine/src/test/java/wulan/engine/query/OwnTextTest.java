@@ -417,6 +417,45 @@ class OwnTextTest {
   }
 
   @Test
+  void countsEachWordOfATextWithAFlatSynonymOnce() throws IOException {
+    ObjectNode definition = createDefinition(List.of(), List.of("flat"), "text");
+    setFlatRules(definition, "hp, ponsel, telepon genggam");
+    try (LocalIndices indices = createIndices("long", definition, List.of("ponsel"))) {
+      assertThat(listIds(runSearch(indices, QUERIES.get(3).formatted("murah ".repeat(900) + "hp"))))
+          .containsExactly("ponsel");
+    }
+  }
+
+  @Test
+  void keepsTheGraphIfALaterFilterChangesAnotherWord() throws IOException {
+    ObjectNode definition = createDefinition(List.of(), List.of("flat", "last"), "text");
+    setFlatRules(definition, "hp, telepon genggam");
+    definition.withObject("/settings/analysis/filter/last").put("type", "word_delimiter");
+    List<String> titles = List.of("telepon genggam a 52", "telepon a 52");
+    try (LocalIndices indices = createIndices("other", definition, titles)) {
+      assertThat(listIds(runSearch(indices, QUERIES.get(0).formatted("hp a52"))))
+          .containsExactly("telepon genggam a 52");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("the second graph filter gets stacked tokens, and moves the original word")
+  void findsAPhraseThatTwoFlatFiltersHaveIndexed() throws IOException {
+    List<String> filters = List.of("flat", "last");
+    ObjectNode definition = createDefinition(filters, filters, "text");
+    setFlatRules(definition, "hp, telepon genggam");
+    definition
+        .withObject("/settings/analysis/filter/last")
+        .put("type", "synonym")
+        .putArray("synonyms")
+        .add("telepon, pesawat telepon");
+    try (LocalIndices indices =
+        createIndices("indexed", definition, List.of("jual telepon genggam bekas"))) {
+      assertThat(listIds(runSearch(indices, QUERIES.get(0).formatted("jual telepon")))).hasSize(1);
+    }
+  }
+
+  @Test
   void findsTheSynonymsOfTwoFlatFiltersThatShareAWord() throws IOException {
     try (LocalIndices indices = createIndicesWithTwoFlatFilters("telepon genggam")) {
       for (String query : List.of(QUERIES.get(0), QUERIES.get(3), QUERIES.get(4))) {

@@ -49,6 +49,7 @@ final class TermDisclosure {
         && hits.sort().equals(List.of(new SortKey.Doc(false)))
         && !hits.trackScores()
         && body.minScore() == null
+        && body.aggregations().isEmpty()
         && body.composition() == null) {
       return body.withQuery(new Query.ConstantScore(body.query()))
           .withHits(new HitsRequest(hits.from(), hits.size(), List.of(), false, hits.fetch()));
