@@ -75,7 +75,7 @@ The host withheld 0.06, 1.2 and 0.9 cores in the three rounds, and the last two 
 
 ## The released code (87bcc472)
 
-[Performance](../../docs/measurements/performance.md) has the three rounds beside af1abdec: 6,559, none and 5,752 operations/s, against 2,804, 2,643 and 2,651. The limit above is 47,000.
+[Another entry](where-the-time-goes.md#release-040-against-030-on-production) has the three rounds beside af1abdec: 6,559, none and 5,752 operations/s, against 2,804, 2,643 and 2,651. The limit above is 47,000.
 The bulk loads took 412 and 390 s here and 258 and 253 s on the first machine, with 4 to 9% more CPU time. So they waited for longer, and I did not measure for what.
 
 | round | rate | search p50 / p90 / p99, ms | write | cores: all; `client` and `search`; `data`, `refresh` and `sync` | searches and writes over 100 ms | pauses: a second; median and longest, ms |

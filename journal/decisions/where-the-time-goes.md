@@ -82,6 +82,49 @@ An fsync took 3.4 ms, a replica's confirmation 47 ms, and collections paused a n
 - **The zone's failover was slower than in the previous round,** 14 s against about 3.8 s. I did not find out whether the code or the machine caused that. The new master had 2.6 of its 4 cores busy and 0.6 stolen, and also answered my four health requests a second.
   `bin/simulate scale` shows no difference between the two commits: the same fault takes 1.80 and 1.75 virtual seconds, and 1.01 and 0.93 s of the masters' CPU time. That scenario has no slow hosts, whose rules did change.
 
+## Release 0.4.0 against 0.3.0 on `production`
+
+| on 8 cores, in three rounds | release 0.4.0 | release 0.3.0 |
+|---|---|---|
+| operations/s that held for 5 minutes | **6,559; none; 5,752** | 2,804; 2,643; 2,651 |
+| search p99 in those minutes, in ms | 36; 58; 29 | 39; 49; 47 |
+| write p99, in ms | 56; 60; 46 | 47; 49; 48 |
+| CPU time for each operation, in ms | 0.80; 0.83; 0.80 | 1.79; 1.98; 1.98 |
+| highest rate that passed for 30 s | 8,035; 6,782; 7,540 | 3,040; 3,026; 3,249 |
+| bulk load on 16 cores, once | 412 s | 390 s |
+| disk space of both copies after the load, and after the last round | 20.4 and 24.6 GiB | 14.4 and 16.3 GiB |
+
+The first and third rounds held **2.3 and 2.2 times** the rate of 0.3.0, against a target of 4. **In the second round, 0.4.0 held no rate:** its 5 minutes at 5,992 to 6,782 operations/s
+had the p99 in the table, but 45 operations were refused in one second. The bulk load is no faster than that of 0.3.0, against a target of twice as fast. No answer was wrong or stale, and no write was lost.
+
+A round had time for about one attempt, so the rates are lower bounds for both releases, which used 4.6 to 5.4 of their 8 cores. On another machine of the same type, 0.3.0 held 3,177.
+Both releases refused 500 to 1,700 operations in each round, mostly in the first 30 s after the restart, which the table does not cover.
+
+### Method
+
+Each release had one master and four data nodes with `--heap 4g --processors 2` on 8 cores, and a generator on 8 others, of an AMD EPYC virtual machine with 32 cores and AVX2.
+The releases ran at the same time with one build of the generator, and swapped their cores in each round. The mix was 12 updates to 5 searches to 1 get, in an open loop.
+
+    bin/wulan bench --manifest DIR/cluster.json --profile production --phase load --load-concurrency 16
+    bin/wulan bench --manifest DIR/cluster.json --profile production --phase run --rate RATE --warmup 0 \
+      --duration 1h --control-file control.json --interval-log log.jsonl
+
+Each index was loaded once with `--processors 4`, was searched for about 2 minutes, and then grew over the rounds. A round restarted the nodes, warmed them up for 2 minutes, and then lowered the rate whenever the bound was at risk.
+The first round started at a rate that used about 6 cores, and the others started slightly above a rate that had held, or below one that had not.
+A round's result is the lowest rate of the best 300 consecutive seconds within the bound. All settings were the defaults, except that the disk thresholds were off, and that the background budget was raised for the shared indexes' first build.
+
+### OpenSearch and the first working version
+
+Neither held any rate on `production` in one round of 11 or 12 minutes, with the same cores, heaps, data, mapping and index settings. So there is no ratio of rates.
+
+| | lowest rate tried, in operations/s | search and write p99 in the last 5 minutes | cores in use | disk space after the load |
+|---|---|---|---|---|
+| OpenSearch 3.5, without concurrent segment search | 20 | 167 and 170 ms | 1.8 | 13.2 GiB |
+| the first working version, `aa8b49a` | 60 | 1,475 and 119 ms | 4.5 | 14.6 GiB |
+
+The generator adds up to 10 searches/s for its visibility probes at these rates. OpenSearch used all 8 cores at 30 operations/s for the first 4 minutes after its restart, and may gain from a longer warm-up.
+It shared the machine's memory and disk with the clusters of the [other profiles](../../docs/measurements/performance.md#other-profiles).
+
 ## The speed work of 0.5.0 (6a87810d)
 
 The method and the data are those of 0.4.0, on other machines, with one replica of every index. [Scale](../../docs/measurements/scale.md) has the fault rows. The first three rows and the rest are from two loads of the same processes; [the runs](scale.md#the-runs-of-050) say why.
@@ -135,3 +178,31 @@ That is about 1.15 times, from one passing round, and twice is out of reach of t
 At 0.67 ms, 85% of 8 cores are 10,100 operations/s. The bulk loads took 223 and 228 s.
 
 At 21,000 operations/s on 4 cores, while the host stole time, the search p99 was 1.4 to 4.8 s against 0.4.0's 1.4 to 3.4 s, and that of another index 1.9 to 4.6 s against 1.7 to 6.0 s.
+
+## Release 0.5.0 against 0.4.0 on `production` (7d8d6104)
+
+Six rounds of 5 minutes ran 7d8d6104 beside 0.4.0 (5acea5af), on 8 cores each. [Performance](../../docs/measurements/performance.md#method) has the method. Latencies are p99 in ms.
+
+| round | release | operations/s sent | within the bound | search | write | get | until searchable | refusals | CPU ms for each operation | cores in use | stolen CPU seconds, of 32 cores |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | 0.5.0 | 7,972 | no | 639 | 182 | 96 | 485 | 4,474 | 0.746 | 5.94 | 370 |
+|  | 0.4.0 | 6,995 | no | 252 | 159 | 81 | 240 | 10,367 | 0.860 | 6.01 |  |
+| 2 | 0.5.0 | **7,512** | **yes** | 50 | 68 | 42 | 37 | 0 | 0.741 | 5.57 | 47 |
+|  | 0.4.0 | **6,562** | **yes** | 48 | 64 | 34 | 31 | 0 | 0.839 | 5.51 |  |
+| 3 | 0.5.0 | 8,114 | no | 266 | 89 | 50 | 187 | 0 | 0.769 | 6.24 | 13 |
+|  | 0.4.0 | 7,140 | no | 153 | 115 | 57 | 106 | 345 | 0.875 | 6.25 |  |
+| 4 | 0.5.0 | 7,633 | no | 1,384 | 250 | 143 | 1,368 | 52,105 | 0.854 | 6.52 | 818 |
+|  | 0.4.0 | 6,665 | no | 324 | 224 | 113 | 369 | 42,546 | 0.946 | 6.30 |  |
+| 5 | 0.5.0 | 7,112 | no | 1,098 | 220 | 115 | 930 | 46,222 | 0.878 | 6.24 | 1,024 |
+|  | 0.4.0 | 6,293 | no | 315 | 214 | 106 | 342 | 35,080 | 0.970 | 6.10 |  |
+| 6 | 0.5.0 | 6,755 | no | 582 | 148 | 77 | 412 | 0 | 0.920 | 6.22 | 153 |
+|  | 0.4.0 | 5,905 | no | 145 | 111 | 54 | 110 | 1,554 | 0.982 | 5.80 |  |
+
+- **The target of twice the load is missed.** The one passing round gives 1.14 times. The starting rates of 8,000 and 7,000 fixed that ratio, because both releases passed and failed together.
+  The ratios of CPU time for each operation do not follow from that rule, and were 1.15, 1.13, 1.14, 1.11, 1.10 and 1.07.
+- **Both rates are lower than those of the run of e59e9e10 above,** 8,597 and 7,439, and both CPU times are higher.
+- **Stolen time does not explain every failure.** Round 3 had the least, and both releases failed at 6.2 cores in use. They passed at 5.5 and 5.6 cores, and failed in every round at 5.8 or more.
+- **Beyond the bound, the searches of 0.5.0 had the longer tail:** 1.7 to 4.3 times the p99 of 0.4.0, at a rate that was 14% higher. In rounds 3 and 6 it refused nothing, while 0.4.0 did. The cause was not traced, and no round had equal rates.
+- **CPU time for each operation rose** from round 2 to round 6, by 24% in 0.5.0 and 17% in 0.4.0. The rates fell, the directories grew and the stolen time varied, and the run does not separate these.
+
+No answer was wrong, stale or partial, and no write was lost. The bulk loads took 197 s (0.5.0) and 205 s (0.4.0) on 13 cores. Median latencies were not captured.
