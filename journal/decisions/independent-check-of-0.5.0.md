@@ -60,3 +60,15 @@ The reruns also shared their cores with other work.
 | M3 | A write took 8.8 s, against the script's limit of 5 s. The slow node was marked offline after 1,500 ms, and not after the 6,000 ms of the bug. | It took 17.2 s at a load average of about 200. The case passed with 3.5 s at about 150, and with 1.8 s at about 30. |
 | N54 | Its first bulk request timed out twice after 60 s, because a node with 9,216 shards was still opening them, although health was green. | With a `timeout` of 400 s, that request took 120 s on both this release and 0.4.0, side by side, and the case passed. It passed unchanged at a load average of about 30. |
 | N58 | An update that the script sends while its proxy blocks a connection timed out waiting for the in-sync copies. The proxy may have blocked the replication too, but the cause is not confirmed. | It passed in 10 of 10 runs. |
+
+## The repetition on e2c7faef
+
+All 472 cases ran again, and 468 had the verdicts above. The 81 requests on recorded listings passed. Later commits change only the compilation of flat synonyms and of a confined scroll.
+
+| case | result | explanation |
+|---|---|---|
+| H1, twice | The set-up timed out. | Both passed when repeated. |
+| M3 | A write took 23.8 s, and 31.9 s when repeated. | The load average was about 100, with a third of the CPU time stolen. The case depends on timing, as above. |
+| N12 | The set-up timed out, twice. | Writes now [wait for each data node](../bugs/control-plane/leases-outlived-a-rollback.md) after `force-master`. A copy that runs `confirm-stopped` passed on that fix. |
+
+A recorded load on the same commit had 27,743 requests under 194 faults, and no violation. A loaded cluster of 0.4.0 was upgraded node by node, with a rollback of a data node and a master, and had none either.

@@ -13,8 +13,9 @@ That tester also showed that a second synonym filter or a delimiter filter garbl
 A text into whose synonyms such a filter inserts positions is now read as in release 0.4.0, and keeps that release's wrong hits.
 
 **The second fix had two faults,** which a third tester found. It ran both whole queries, so a `multi_match` of over 512 clauses became a 400, also in a saved search. And it gave up the graph for a position that was inserted anywhere in the text, or when the index had that graph too.
+A fourth tester found that the added synonyms of a stop word became required in a query string, which is fixed, and that a rule with many single words still doubles its clauses, which is a known issue.
 Two synonym filters in an index analyzer stay a known issue: the remedy would be to refuse that chain for new indices, and was not tried.
 
 **Cost.** Such a text is analyzed once more, and has a clause for each lost synonym. Each later filter of those kinds takes two more analyses. Not measured.
 
-**Tests.** In `OwnTextTest`: `countsEachWordOfATextWithAFlatSynonymOnce`, `keepsTheGraphIfALaterFilterChangesAnotherWord`, `findsEachAlternativeOfAFlatSearchSynonym`, `findsATitleWithOneWordOfAFlatSearchSynonym` and `findsTheSynonymsOfTwoFlatFiltersThatShareAWord`.
+**Tests.** In `OwnTextTest`: `requiresNoSynonymOfAStopWordInAQueryString`, `countsEachWordOfATextWithAFlatSynonymOnce`, `keepsTheGraphIfALaterFilterChangesAnotherWord`, `findsEachAlternativeOfAFlatSearchSynonym`, `findsATitleWithOneWordOfAFlatSearchSynonym` and `findsTheSynonymsOfTwoFlatFiltersThatShareAWord`.

@@ -326,6 +326,9 @@ class FieldMatch {
                 .anyMatch(term -> term != null && knownPaths.contains(List.of(term)));
         if (!path.isGap() && !isCovered && knownPaths.add(path.terms())) {
           clauses.add(createSectionQuery(List.of(path), usesPhrases, null));
+          if (paths.stream().anyMatch(TokenGraph.Path::isGap)) {
+            compilation.minimumShouldMatch.addStopWordClause(clauses.getLast());
+          }
         }
       }
     }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.Query;
@@ -423,6 +424,33 @@ class OwnTextTest {
     try (LocalIndices indices = createIndices("long", definition, List.of("ponsel"))) {
       assertThat(listIds(runSearch(indices, QUERIES.get(3).formatted("murah ".repeat(900) + "hp"))))
           .containsExactly("ponsel");
+    }
+  }
+
+  @Test
+  void requiresNoSynonymOfAStopWordInAQueryString() throws IOException {
+    ObjectNode definition = createDefinition(List.of("last"), List.of("flat", "last"), "text");
+    setFlatRules(definition, "it, information technology, ict");
+    definition.withObject("/settings/analysis/filter/last").put("type", "stop");
+    String query = "{'query_string': {'query': 'it AND jobs', 'default_field': 'title'}}";
+    try (LocalIndices indices = createIndices("stop", definition, List.of("it jobs"))) {
+      assertThat(listIds(runSearch(indices, query))).containsExactly("it jobs");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("each synonym of one word is a clause beside its wrong path")
+  void countsEachFlatSynonymOnce() throws IOException {
+    ObjectNode definition = createDefinition(List.of(), List.of("flat"), "text");
+    setFlatRules(
+        definition,
+        IntStream.range(0, 18)
+            .mapToObj(number -> ", word" + number)
+            .collect(Collectors.joining("", "hp, telepon genggam", "")));
+    String clauses = String.join(",", Collections.nCopies(30, QUERIES.get(3).formatted("hp")));
+    try (LocalIndices indices = createIndices("many", definition, List.of("hp"))) {
+      assertThat(listIds(runSearch(indices, "{'bool': {'should': [" + clauses + "]}}")))
+          .containsExactly("hp");
     }
   }
 

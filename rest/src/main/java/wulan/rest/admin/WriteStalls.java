@@ -41,7 +41,7 @@ public record WriteStalls(int shardCount, List<String> reasons) {
     }
     Map<NodeId, String> unfencedNames =
         state.nodes().values().stream()
-            .filter(node -> mayHoldLease(state, node, stalledVersion))
+            .filter(node -> mayHoldLease(node, stalledVersion))
             .collect(Collectors.toMap(NodeInfo::getId, NodeInfo::name));
     SortedSet<String> nodeNames = new TreeSet<>();
     SortedSet<String> indexNames = new TreeSet<>();
@@ -106,7 +106,7 @@ public record WriteStalls(int shardCount, List<String> reasons) {
    * Returns whether {@code node} is offline, and neither its mark nor its stop is confirmed. Only
    * the master knows whether a successor at its address proves a stop.
    */
-  private static boolean mayHoldLease(ClusterState state, NodeInfo node, long stalledVersion) {
+  private static boolean mayHoldLease(NodeInfo node, long stalledVersion) {
     return stalledVersion > 0
         && !node.online()
         && node.cleanShutdown() == null
