@@ -603,7 +603,7 @@ class LiveReindexTest {
         "no-subfield | date | {'type':'text'} | '2024-03-01' | 'on request'",
         "object-point | object | {'type':'geo_point'} | {'lat':-6,'lon':106} | '-6.2,106.8'",
         "string-point | string | {'type':'geo_point'} | '-6.2,106.8' | {'lat':-6,'lon':106}",
-        "malformed | long | {'type':'long','ignore_malformed':true} | 100 | {'amount':5}",
+        "tolerant | long | {'type':'long','ignore_malformed':true} | 100 | {'amount':5}",
         "string-disabled | string | {'type':'object','enabled':false} | '0812' | {'phone':'0812'}",
         "disabled | object | {'enabled':false} | {'phone':'0812'} | '0812'"
       })
